@@ -1,9 +1,8 @@
-//! Splits a PES packet of audio into codec packets.
+//! Reads the length and the duration of an audio frame from its header.
 
 use crate::AudioCodec;
 
 const ADTS_HEADER_LENGTH: usize = 7;
-const MAX_ADTS_FRAME_LENGTH: usize = 8191;
 /// The sample rates of AAC, by the sampling frequency index of an ADTS header.
 pub const ADTS_SAMPLE_RATES: [u64; 13] =
     [96_000, 88_200, 64_000, 48_000, 44_100, 32_000, 24_000, 22_050, 16_000, 12_000, 11_025, 8000, 7350];
@@ -14,81 +13,159 @@ const OPUS_PREFIX: [u8; 2] = [0x7f, 0xe0];
 const OPUS_START_TRIM_FLAG: u8 = 0x10;
 const OPUS_END_TRIM_FLAG: u8 = 0x08;
 const OPUS_EXTENSION_FLAG: u8 = 0x04;
+/// 120 ms of eight channels at the highest bitrate of Opus fit in this length.
+const MAX_OPUS_PACKET_LENGTH: usize = 1 << 16;
 
-pub struct AudioPacket<'a> {
-    pub payload: &'a [u8],
-    pub duration_us: u64,
+/// The bitrates of AC-3 in kbit/s.
+const AC3_BITRATES: [u64; 19] =
+    [32, 40, 48, 56, 64, 80, 96, 112, 128, 160, 192, 224, 256, 320, 384, 448, 512, 576, 640];
+/// In kbit/s, from bitrate index 1 on: layers 1, 2 and 3 of MPEG-1, then layer 1 and the other layers of MPEG-2.
+const MPEG_BITRATES: [[u64; 14]; 5] = [
+    [32, 64, 96, 128, 160, 192, 224, 256, 288, 320, 352, 384, 416, 448],
+    [32, 48, 56, 64, 80, 96, 112, 128, 160, 192, 224, 256, 320, 384],
+    [32, 40, 48, 56, 64, 80, 96, 112, 128, 160, 192, 224, 256, 320],
+    [32, 48, 56, 64, 80, 96, 112, 128, 144, 160, 176, 192, 224, 256],
+    [8, 16, 24, 32, 40, 48, 56, 64, 80, 96, 112, 128, 144, 160],
+];
+
+#[derive(Default)]
+pub struct FrameHeader {
+    /// The length of the frame with its header.
+    pub length: usize,
+    /// Where the payload of the frame's unit starts.
+    pub payload_index: usize,
+    /// `None` if it is that of the previous frame.
+    pub duration_us: Option<u64>,
+    /// Whether the frame has further channels for the time of the previous one.
+    pub is_substream: bool,
 }
 
-/// Removes the first packet from `bytes`. Returns `None` if it is malformed.
-pub fn split_packet<'a>(codec: AudioCodec, bytes: &mut &'a [u8]) -> Option<AudioPacket<'a>> {
-    match codec {
-        AudioCodec::Aac => split_adts_frame(bytes),
-        AudioCodec::Opus => split_opus_packet(bytes),
-        _ => Some(AudioPacket { payload: std::mem::take(bytes), duration_us: 0 }),
+impl FrameHeader {
+    fn new(length: usize, sample_count: u64, sample_rate: u64) -> Self {
+        Self { length, duration_us: Some(sample_count * 1_000_000 / sample_rate), ..Self::default() }
     }
 }
 
-/// Returns the length of the whole ADTS frames at the start of `bytes`, which may end inside a further frame.
-/// Returns `None` if a header is malformed.
-pub fn measure_adts_frames(bytes: &[u8]) -> Option<usize> {
-    let mut end = 0;
-    while let Some(header) = bytes[end..].first_chunk() {
-        let (length, _) = read_adts_header(header)?;
-        if end + length > bytes.len() {
-            break;
-        }
-        end += length;
-    }
-    Some(end)
+pub enum FrameError {
+    /// More bytes are needed.
+    Incomplete,
+    Malformed,
 }
 
-/// Returns the index of the first ADTS frame in `bytes`, which may start inside another frame.
-pub fn find_adts_frame(bytes: &[u8]) -> Option<usize> {
-    let mut indices = (0..(bytes.len() + 1).saturating_sub(ADTS_HEADER_LENGTH)).take(MAX_ADTS_FRAME_LENGTH);
-    indices.find(|index| measure_adts_frames(&bytes[*index..bytes.len().min(3 * MAX_ADTS_FRAME_LENGTH)]).is_some())
+/// Reads the header at the start of `bytes`.
+pub fn read_frame_header(codec: AudioCodec, bytes: &[u8]) -> Result<FrameHeader, FrameError> {
+    let read_header = match codec {
+        AudioCodec::Opus => return read_opus_header(bytes),
+        AudioCodec::Aac => read_adts_header,
+        AudioCodec::AacLatm => read_latm_header,
+        AudioCodec::Mpeg1 | AudioCodec::Mpeg2 => read_mpeg_header,
+        AudioCodec::Ac3 | AudioCodec::EnhancedAc3 => read_ac3_header,
+    };
+    read_header(bytes.first_chunk().ok_or(FrameError::Incomplete)?).ok_or(FrameError::Malformed)
 }
 
-fn split_adts_frame<'a>(bytes: &mut &'a [u8]) -> Option<AudioPacket<'a>> {
-    let (length, duration_us) = read_adts_header(bytes.first_chunk()?)?;
-    Some(AudioPacket { payload: bytes.split_off(..length)?, duration_us })
-}
+/// No other header needs more bytes than that of ADTS.
+type HeaderBytes = [u8; ADTS_HEADER_LENGTH];
 
-/// Returns the frame's length, and its duration in microseconds.
-fn read_adts_header(header: &[u8; ADTS_HEADER_LENGTH]) -> Option<(usize, u64)> {
+fn read_adts_header(header: &HeaderBytes) -> Option<FrameHeader> {
     let length = usize::from(header[3] & 0x03) << 11 | usize::from(header[4]) << 3 | usize::from(header[5] >> 5);
     if header[0] != 0xff || header[1] & 0xf6 != 0xf0 || length < ADTS_HEADER_LENGTH {
         return None;
     }
     let sample_rate = ADTS_SAMPLE_RATES.get(usize::from(header[2] >> 2 & 0x0f))?;
     let sample_count = AAC_BLOCK_SAMPLE_COUNT * (u64::from(header[6] & 0x03) + 1);
-    Some((length, sample_count * 1_000_000 / sample_rate))
+    Some(FrameHeader::new(length, sample_count, *sample_rate))
 }
 
-fn split_opus_packet<'a>(bytes: &mut &'a [u8]) -> Option<AudioPacket<'a>> {
-    let &[first, flags] = bytes.split_off(..2)? else { return None };
-    if [first, flags & OPUS_PREFIX[1]] != OPUS_PREFIX {
+/// Reads the `AudioSyncStream` of ISO/IEC 14496-3, section 1.7. Only some frames have a `StreamMuxConfig`.
+fn read_latm_header(header: &HeaderBytes) -> Option<FrameHeader> {
+    if header[0] != 0x56 || header[1] & 0xe0 != 0xe0 {
         return None;
     }
-    let mut length = 0;
+    let length = 3 + (usize::from(header[1] & 0x1f) << 8 | usize::from(header[2]));
+    let has_version_0_config = header[3] & 0xc0 == 0;
+    let block_count = u64::from((header[3] & 0x1f) << 1 | header[4] >> 7) + 1;
+    Some(match ADTS_SAMPLE_RATES.get(usize::from((header[5] & 0x07) << 1 | header[6] >> 7)) {
+        Some(sample_rate) if has_version_0_config => {
+            FrameHeader::new(length, AAC_BLOCK_SAMPLE_COUNT * block_count, *sample_rate)
+        }
+        _ => FrameHeader { length, ..FrameHeader::default() },
+    })
+}
+
+/// Reads the header of ISO/IEC 11172-3 and 13818-3. The free format, which states no bitrate, counts as malformed.
+fn read_mpeg_header(header: &HeaderBytes) -> Option<FrameHeader> {
+    let (version, layer) = (header[1] >> 3 & 3, usize::from(4 - (header[1] >> 1 & 3)));
+    if header[0] != 0xff || header[1] & 0xe0 != 0xe0 || version == 1 || layer == 4 {
+        return None;
+    }
+    let is_mpeg1 = version == 3;
+    let bitrates = MPEG_BITRATES[if is_mpeg1 { layer - 1 } else { 2 + layer.min(2) }];
+    let bitrate = 1000 * bitrates.get(usize::from(header[2] >> 4).checked_sub(1)?)?;
+    let sample_rate = [44_100, 48_000, 32_000].get(usize::from(header[2] >> 2 & 3))? >> (3 - version).min(2);
+    let (sample_count, slot_length) = match layer {
+        1 => (384, 4),
+        3 if !is_mpeg1 => (576, 1),
+        _ => (1152, 1),
+    };
+    let slot_count = sample_count / 8 / slot_length * bitrate / sample_rate + u64::from(header[2] >> 1 & 1);
+    Some(FrameHeader::new((slot_count * slot_length) as usize, sample_count, sample_rate))
+}
+
+/// Reads the synchronization frame of ATSC A/52, whose `bsid` distinguishes AC-3 from E-AC-3.
+fn read_ac3_header(header: &HeaderBytes) -> Option<FrameHeader> {
+    const SAMPLE_RATES: [u64; 3] = [48_000, 44_100, 32_000];
+    const SAMPLE_COUNTS: [u64; 4] = [256, 512, 768, 1536];
+    if header[..2] != [0x0b, 0x77] {
+        return None;
+    }
+    let sample_rate = SAMPLE_RATES.get(usize::from(header[4] >> 6)).copied();
+    match header[5] >> 3 {
+        0..=10 => {
+            let (sample_rate, size_code) = (sample_rate?, header[4] & 0x3f);
+            let bit_count = AC3_BITRATES.get(usize::from(size_code / 2))? * 1000 * SAMPLE_COUNTS[3] / sample_rate;
+            let word_count = bit_count / 16 + u64::from(sample_rate == 44_100 && size_code % 2 == 1);
+            Some(FrameHeader::new(2 * word_count as usize, SAMPLE_COUNTS[3], sample_rate))
+        }
+        11..=16 => {
+            let word_count = (usize::from(header[2] & 0x07) << 8 | usize::from(header[3])) + 1;
+            let code = usize::from(header[4] >> 4 & 3);
+            let (sample_count, sample_rate) = match sample_rate {
+                Some(sample_rate) => (SAMPLE_COUNTS[code], sample_rate),
+                None => (SAMPLE_COUNTS[3], SAMPLE_RATES.get(code)? / 2),
+            };
+            let is_substream = header[2] >> 6 == 1 || header[2] >> 3 & 7 != 0;
+            Some(FrameHeader { is_substream, ..FrameHeader::new(2 * word_count, sample_count, sample_rate) })
+        }
+        _ => None,
+    }
+}
+
+fn read_opus_header(bytes: &[u8]) -> Result<FrameHeader, FrameError> {
+    let read_byte = |index: usize| bytes.get(index).copied().ok_or(FrameError::Incomplete);
+    let flags = read_byte(1)?;
+    if [bytes[0], flags & OPUS_PREFIX[1]] != OPUS_PREFIX {
+        return Err(FrameError::Malformed);
+    }
+    let (mut payload_index, mut payload_length) = (OPUS_PREFIX.len(), 0);
     loop {
-        let part = *bytes.split_off_first()?;
-        length += usize::from(part);
+        let part = read_byte(payload_index)?;
+        payload_index += 1;
+        payload_length += usize::from(part);
+        if !(1..=MAX_OPUS_PACKET_LENGTH).contains(&payload_length) {
+            return Err(FrameError::Malformed);
+        }
         if part != u8::MAX {
             break;
         }
     }
-    for flag in [OPUS_START_TRIM_FLAG, OPUS_END_TRIM_FLAG] {
-        if flags & flag != 0 {
-            bytes.split_off(..2)?;
-        }
-    }
+    payload_index += 2 * (flags & (OPUS_START_TRIM_FLAG | OPUS_END_TRIM_FLAG)).count_ones() as usize;
     if flags & OPUS_EXTENSION_FLAG != 0 {
-        let extension_length = usize::from(*bytes.split_off_first()?);
-        bytes.split_off(..extension_length)?;
+        payload_index += 1 + usize::from(read_byte(payload_index)?);
     }
-    let payload = bytes.split_off(..length)?;
-    Some(AudioPacket { payload, duration_us: read_opus_duration_us(payload)? })
+    let table = bytes.get(payload_index..payload_index + payload_length.min(2)).ok_or(FrameError::Incomplete)?;
+    let duration_us = Some(read_opus_duration_us(table).ok_or(FrameError::Malformed)?);
+    Ok(FrameHeader { length: payload_index + payload_length, payload_index, duration_us, is_substream: false })
 }
 
 /// Reads the table-of-contents byte of RFC 6716, section 3.1.

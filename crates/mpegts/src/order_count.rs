@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use crate::video::{START_CODE, iter_start_codes};
+use crate::video::iter_nal_ranges;
 
 pub const SLICE_TYPE: u8 = 1;
 const PARTITION_A_TYPE: u8 = 2;
@@ -80,7 +80,7 @@ impl BitReader<'_> {
     }
 
     /// Reads the length of a field of 4 to 16 bits.
-    fn read_field_length(&mut self) -> Option<u32> {
+    pub fn read_field_length(&mut self) -> Option<u32> {
         self.read_code().filter(|code| *code <= 12).map(|code| code + 4)
     }
 
@@ -125,7 +125,7 @@ impl SequenceSet {
     }
 
     /// Returns `None` if the unescaped `bytes` are malformed, or the counts follow a cycle.
-    fn decode(bytes: &[u8]) -> Option<Self> {
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
         let reader = &mut BitReader { bytes, bit_index: 8 };
         let profile = reader.read_bits(24)? >> 16;
         let _set_id = reader.read_code()?;
@@ -165,26 +165,33 @@ impl SliceLayout {
         Some((frame_number, is_field))
     }
 
-    /// Returns whether the unescaped slice `bytes` is an intra slice, its frame number and its count.
-    fn read_fields(&self, bytes: &[u8]) -> Option<(bool, Field, Field)> {
+    /// Returns the frame number of the unescaped slice `bytes`, whether it belongs to a field, and its count.
+    pub fn read_fields(&self, bytes: &[u8]) -> Option<(Field, bool, Field)> {
         let reader = &mut BitReader { bytes, bit_index: 8 };
-        let (_position, slice_type, _set_id) = (reader.read_code()?, reader.read_code()?, reader.read_code()?);
-        let (frame_number, _) = self.read_frame_number(reader)?;
+        reader.skip_codes(3)?;
+        let (frame_number, is_field) = self.read_frame_number(reader)?;
         if bytes[0] & 0x1f == IDR_SLICE_TYPE {
             reader.read_code()?;
         }
-        Some((matches!(slice_type, 2 | 7), frame_number, reader.read_field(self.count_length)?))
+        Some((frame_number, is_field, reader.read_field(self.count_length)?))
     }
+}
+
+/// Returns the start of `slice` up to its count, unescaped.
+pub fn unescape_slice_header(slice: &[u8]) -> Vec<u8> {
+    unescape_bytes(&slice[..slice.len().min(MAX_HEADER_LENGTH)])
+}
+
+/// Returns whether the unescaped slice `bytes` is an intra slice, and the ID of its picture parameter set.
+pub fn read_slice_start(bytes: &[u8]) -> Option<(bool, u32)> {
+    let reader = &mut BitReader { bytes, bit_index: 8 };
+    let (_position, slice_type, set_id) = (reader.read_code()?, reader.read_code()?, reader.read_code()?);
+    Some((matches!(slice_type, 2 | 7), set_id))
 }
 
 /// Iterates over the type and the range of each NAL unit of `picture`, without the zeros that follow it.
 pub fn iter_nal_units(picture: &[u8]) -> impl Iterator<Item = (u8, Range<usize>)> {
-    let ends = iter_start_codes(picture).skip(1).map(|(index, _)| index).chain([picture.len()]);
-    iter_start_codes(picture).zip(ends).filter_map(|((index, _), end)| {
-        let start = index + START_CODE.len();
-        let last_index = picture[start..end].iter().rposition(|byte| *byte != 0)?;
-        Some((picture[start] & 0x1f, start..start + last_index + 1))
-    })
+    iter_nal_ranges(picture).map(|range| (picture[range.start] & 0x1f, range))
 }
 
 pub fn unescape_bytes(bytes: &[u8]) -> Vec<u8> {
@@ -230,8 +237,8 @@ impl OrderCountShifter {
         let is_slice = |(kind, _): &(u8, _)| matches!(*kind, SLICE_TYPE | PARTITION_A_TYPE | IDR_SLICE_TYPE);
         for (kind, range) in iter_nal_units(picture).filter(is_slice) {
             let slice = &picture[range.clone()];
-            let (is_intra, number, count) =
-                layout.read_fields(&unescape_bytes(&slice[..slice.len().min(MAX_HEADER_LENGTH)]))?;
+            let header = unescape_slice_header(slice);
+            let ((is_intra, _), (number, _, count)) = (read_slice_start(&header)?, layout.read_fields(&header)?);
             if kind == IDR_SLICE_TYPE {
                 *self = Self { layout: Some(layout), ..Self::default() };
             }
@@ -274,6 +281,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+    use crate::video::START_CODE;
 
     proptest! {
         #[test]

@@ -24,24 +24,30 @@ pub enum VideoCodec {
     H265 = 0x24,
 }
 
+impl VideoCodec {
+    pub(crate) fn has_nal_units(self) -> bool {
+        matches!(self, Self::H264 | Self::H265)
+    }
+}
+
 /// An audio codec. Its value is the stream type in a program map table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::FromRepr)]
 #[repr(u8)]
 #[non_exhaustive]
 pub enum AudioCodec {
-    /// MPEG-1 audio (MP2 or MP3). A unit may have several audio frames.
+    /// MPEG-1 audio (MP2 or MP3). A unit is one frame.
     Mpeg1 = 0x03,
-    /// MPEG-2 audio. A unit may have several audio frames.
+    /// MPEG-2 audio. A unit is one frame.
     Mpeg2 = 0x04,
     /// Opus. A unit is one packet, without the transport stream's control header.
     Opus = 0x06,
     /// AAC. A unit is one ADTS frame, with its header.
     Aac = 0x0f,
-    /// AAC in LATM. A unit may have several audio frames.
+    /// AAC in LATM. A unit is one frame.
     AacLatm = 0x11,
-    /// AC-3. A unit may have several audio frames.
+    /// AC-3. A unit is one frame.
     Ac3 = 0x81,
-    /// E-AC-3. A unit may have several audio frames.
+    /// E-AC-3. A unit is one frame.
     EnhancedAc3 = 0x87,
 }
 

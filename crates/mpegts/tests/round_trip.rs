@@ -6,18 +6,44 @@ use blindrelay_mpegts::{
 use proptest::prelude::*;
 
 const PROGRAM: Program = Program { video: Some(VideoCodec::H264), audio: Some(AudioCodec::Opus), opus_channel_code: 2 };
+/// Start codes and synchronization words of all codecs.
+const PREFIXES: [&[u8]; 18] = [
+    b"",
+    b"\0\0\x01",
+    b"\0\0\x01\0",
+    b"\0\0\x01\x06",
+    b"\0\0\x01\x65",
+    b"\0\0\x01\x67",
+    b"\0\0\x01\x68",
+    b"\0\0\x01\x26\x01",
+    b"\0\0\x01\x40\x01",
+    b"\0\0\x01\x42\x01",
+    b"\0\0\x01\x44\x01",
+    b"\0\0\x01\xb3",
+    b"\0\0\x01\xb5",
+    b"\0\0\x01\xb6",
+    b"\xff\xf1",
+    b"\xff",
+    b"\x0b\x77\0",
+    b"\x56\xe0",
+];
 
 /// Returns a unit for each pair of whether it is video and its length. The first picture is a keyframe.
 fn create_units(shapes: &[(bool, usize)]) -> Vec<AccessUnit> {
     let mut picture_indices = 0..;
     let create_unit = |(index, &(is_video, length)): (u64, &(bool, usize))| {
         let picture = is_video.then(|| Picture { index: picture_indices.next().unwrap(), decode_delay_us: 0 });
+        let headers: &[u8] = match picture {
+            Some(Picture { index: 0, .. }) => b"\0\0\0\x01\x67S\0\0\0\x01\x68P\0\0\x01\x65",
+            Some(_) => b"\0\0\0\x01\x41",
+            None => b"",
+        };
         AccessUnit {
             rendition: is_video.into(),
             is_keyframe: picture.is_some_and(|picture| picture.index == 0),
             presentation_time_us: index * 20_000,
             parameters: CodecParameters { program: PROGRAM, picture },
-            payload: vec![0xfc; if is_video { length } else { 1 + length % 1275 }].into(),
+            payload: [headers, &vec![0xfc; if is_video { length } else { 1 + length % 1275 }]].concat().into(),
         }
     };
     (0..).zip(shapes).map(create_unit).collect()
@@ -50,6 +76,29 @@ proptest! {
         units.iter_mut().for_each(|unit| unit.presentation_time_us += 100_000);
         prop_assert_eq!(take_units(&mut demultiplexer), units);
         prop_assert_eq!(demultiplexer.get_stats(), Default::default());
+    }
+
+    #[test]
+    fn arbitrary_elementary_streams_cause_no_panic(
+        video_type in prop::sample::select(&[0x02, 0x10, 0x1b, 0x24][..]),
+        audio_type in prop::sample::select(&[0x03, 0x06, 0x0f, 0x11, 0x81][..]),
+        parts in prop::collection::vec(
+            (any::<bool>(), prop::sample::select(&PREFIXES[..]), prop::collection::vec(any::<u8>(), 0..40), 0..3u64),
+            1..200,
+        ),
+    ) {
+        let program = Program { video: VideoCodec::from_repr(video_type), audio: AudioCodec::from_repr(audio_type), ..PROGRAM };
+        let units = Vec::from_iter(parts.into_iter().map(|(is_video, prefix, bytes, time_index)| AccessUnit {
+            rendition: is_video.into(),
+            is_keyframe: is_video,
+            presentation_time_us: time_index * 40_000,
+            parameters: CodecParameters { program, picture: is_video.then_some(Picture { index: 0, decode_delay_us: 150_000 }) },
+            payload: [prefix, &bytes].concat().into(),
+        }));
+        let mut demultiplexer = Demultiplexer::default();
+        demultiplexer.push_bytes(&multiplex(&units));
+        demultiplexer.finish();
+        prop_assert!(take_units(&mut demultiplexer).iter().all(|unit| !unit.payload.is_empty()));
     }
 
     #[test]
@@ -90,6 +139,7 @@ fn picture_of_unknown_length_needs_no_successor_once_stuffing_has_proved_to_end_
 fn oversized_picture_is_damage() {
     let mut demultiplexer = Demultiplexer::default();
     demultiplexer.push_bytes(&multiplex(&create_units(&[(true, 2 << 20), (true, 10), (false, 10)])));
+    demultiplexer.flush();
     let stats = demultiplexer.get_stats();
     assert_eq!((stats.damage_count, stats.skipped_picture_count, take_units(&mut demultiplexer).len()), (1, 1, 1));
 }

@@ -1,30 +1,31 @@
 //! From a transport stream to access units.
+//!
+//! PES packets only carry bytes and timestamps. The codec's own syntax decides where a unit ends, and whether it is a
+//! keyframe.
 
+mod audio_stream;
+mod buffer;
+mod clock;
 mod pes;
 mod picture;
+mod renditions;
 mod tables;
+mod video_stream;
 
 use std::collections::VecDeque;
 
-use blindrelay_proto::bundle::MAX_FRAME_LENGTH;
 use mpeg2ts_reader::packet::{Packet, Pid};
 
-use self::pes::{PesAssembler, PesEvent, PesPacket};
-use self::picture::PictureAssembler;
+use self::audio_stream::AudioStream;
+use self::buffer::{Timestamps, UnitHeader};
+use self::pes::{PesEvent, PesReader};
+use self::renditions::RenditionGrouper;
 use self::tables::{Layout, TableReader};
-use crate::audio::{find_adts_frame, measure_adts_frames, split_packet};
-use crate::video::KeyframeDetector;
-use crate::{
-    AccessUnit, AudioCodec, CodecParameters, PACKET_LENGTH, Picture, Program, SYNC_BYTE, TIMESTAMP_MODULUS, VideoCodec,
-    convert_to_microseconds,
-};
+use self::video_stream::VideoStream;
+use crate::{AccessUnit, PACKET_LENGTH, Program, SYNC_BYTE, TIMESTAMP_MODULUS};
 
-/// A picture waits for its other renditions until this many later ones of its own have arrived.
-const MAX_WAITING_PICTURE_COUNT: usize = 2;
-/// B-frames put a rendition ahead of one without them by at most this many pictures, the limit of H.264 and HEVC.
-const MAX_REORDERED_PICTURE_COUNT: usize = 16;
-/// Separates the picture indexes of the renditions. A call sends each as rendition 1, so only the index shows a change.
-const RENDITION_INDEX_OFFSET: u16 = 1 << 13;
+/// The most input that waits for the first program map table: 0.5 s, DVB's longest interval, at 64 Mbit/s.
+const MAX_EARLY_INPUT_LENGTH: usize = 4_000_000;
 
 /// What a [`Demultiplexer`] has left out.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -37,51 +38,85 @@ pub struct DemultiplexerStats {
     pub ignored_stream_count: usize,
 }
 
+/// What the streams have produced.
+#[derive(Default)]
+struct Output {
+    renditions: RenditionGrouper,
+    groups: VecDeque<Vec<AccessUnit>>,
+    stats: DemultiplexerStats,
+}
+
+impl Output {
+    fn push_picture(&mut self, unit: AccessUnit) {
+        self.renditions.push_picture(unit);
+        self.groups.extend(std::iter::from_fn(|| self.renditions.poll_group()));
+    }
+
+    /// Releases the pictures that wait for their other renditions.
+    fn release_pictures(&mut self) {
+        self.groups.extend(std::iter::from_fn(|| self.renditions.take_group()));
+    }
+}
+
+enum Media {
+    Audio(AudioStream),
+    Video(Box<VideoStream>),
+}
+
+impl Media {
+    /// Discards the unit that later input would complete, and returns whether there was one.
+    fn handle_loss(&mut self) -> bool {
+        match self {
+            Self::Audio(audio) => audio.handle_loss(),
+            Self::Video(video) => video.handle_loss(),
+        }
+    }
+}
+
 struct Stream {
     pid: Pid,
-    assembler: PesAssembler,
-    /// The presentation time of a PES packet that states none.
-    default_time_us: Option<u64>,
-    /// The start of an AAC frame that continues in the next PES packet.
-    partial_frame: Vec<u8>,
-    /// `None` for audio.
-    video: Option<VideoStream>,
+    reader: PesReader,
+    media: Media,
 }
 
 impl Stream {
-    /// Discards the unit that later PES packets would complete, and returns whether there was one.
-    fn handle_loss(&mut self) -> bool {
-        let Some(video) = &mut self.video else { return !std::mem::take(&mut self.partial_frame).is_empty() };
-        video.require_keyframe();
-        video.assembler.discard_picture()
+    fn handle_packet(&mut self, packet: &Packet<'_>, newest_ticks: &mut u64, output: &mut Output) {
+        self.reader.handle_packet(packet, |event| match (event, &mut self.media) {
+            (PesEvent::Start { timestamps, is_random_access }, media) => {
+                let timestamps = timestamps.map(|(pts, dts)| extend_timestamps(newest_ticks, pts, dts));
+                let header = UnitHeader { timestamps, is_random_access };
+                match media {
+                    Media::Audio(audio) => audio.start_packet(header),
+                    Media::Video(video) => video.start_packet(header),
+                }
+            }
+            (PesEvent::Payload(bytes), Media::Audio(audio)) => audio.push_bytes(bytes, output),
+            (PesEvent::Payload(bytes), Media::Video(video)) => video.push_bytes(bytes, output),
+            (PesEvent::End(_), Media::Audio(_)) => {}
+            (PesEvent::End(hint), Media::Video(video)) => video.handle_hint(hint, output),
+            (PesEvent::Damage, media) => {
+                media.handle_loss();
+                output.stats.damage_count += 1;
+            }
+        });
+        if matches!(&self.media, Media::Video(video) if video.has_overflow()) {
+            output.stats.damage_count += u64::from(self.discard_input());
+        }
     }
 
-    /// Like [`handle_loss`](Self::handle_loss), but also discards the open PES packet.
+    /// Discards the incomplete unit and the remainder of its PES packet. Returns whether there was one.
     fn discard_input(&mut self) -> bool {
-        self.assembler.discard_packet() | self.handle_loss()
+        std::mem::take(&mut self.reader).is_incomplete() | self.media.handle_loss()
     }
 }
 
-struct VideoStream {
-    codec: VideoCodec,
-    rendition: u8,
-    assembler: PictureAssembler,
-    keyframes: KeyframeDetector,
-    needs_keyframe: bool,
-    next_index: u16,
-    /// The time from the decoding to the presentation of the newest keyframe.
-    keyframe_delay_us: u64,
-    /// Pictures that wait for their other renditions, each with its decoding time plus `keyframe_delay_us`. That sum is
-    /// equal for the keyframes of one picture, however many B-frames each rendition has.
-    pictures: VecDeque<(u64, AccessUnit)>,
-}
-
-impl VideoStream {
-    fn require_keyframe(&mut self) {
-        // The skipped index tells receivers that the next keyframe's leading pictures lack their references.
-        self.next_index = self.next_index.wrapping_add((!self.needs_keyframe).into());
-        self.needs_keyframe = true;
-    }
+/// Sets `newest_ticks` to the nearest value that equals `pts` in its low 33 bits, which is the presentation time.
+fn extend_timestamps(newest_ticks: &mut u64, pts: u64, dts: u64) -> Timestamps {
+    let wrap_count = (*newest_ticks + TIMESTAMP_MODULUS / 2).saturating_sub(pts) / TIMESTAMP_MODULUS;
+    // The limit keeps input with random timestamps far from an overflow.
+    *newest_ticks = pts + wrap_count % (1 << 20) * TIMESTAMP_MODULUS;
+    let delay_ticks = Some(pts.wrapping_sub(dts) % TIMESTAMP_MODULUS).filter(|ticks| *ticks < TIMESTAMP_MODULUS / 2);
+    Timestamps { presentation_ticks: *newest_ticks, delay_ticks: delay_ticks.unwrap_or(0) }
 }
 
 /// Carries the first program: its first audio stream, and its first seven video streams as renditions, in the order
@@ -92,13 +127,14 @@ pub struct Demultiplexer {
     buffer: Vec<u8>,
     is_synchronized: bool,
     tables: TableReader,
-    layout: Layout,
+    layout: Option<Layout>,
+    /// The packets before the first layout.
+    early_packets: Vec<u8>,
     streams: Vec<Stream>,
     has_found_stream: bool,
     /// The newest timestamp, with the wraps of its 33 bits added.
     newest_ticks: u64,
-    groups: VecDeque<Vec<AccessUnit>>,
-    stats: DemultiplexerStats,
+    output: Output,
 }
 
 impl Demultiplexer {
@@ -119,7 +155,7 @@ impl Demultiplexer {
                 None => {
                     if std::mem::take(&mut self.is_synchronized) {
                         // A stream's counter does not show the loss of a multiple of 16 packets.
-                        self.stats.damage_count += 1;
+                        self.output.stats.damage_count += 1;
                         self.discard_partial_units();
                     }
                     remainder = &remainder[1..];
@@ -130,16 +166,19 @@ impl Demultiplexer {
         self.buffer = buffer;
     }
 
-    /// Releases the pictures that wait only for later input. Call it when the input pauses.
+    /// Releases the pictures that look complete, and wait only for the start of the next. Call it when the input pauses.
+    /// A picture still waits for its other renditions.
     pub fn flush(&mut self) {
-        self.drain_streams(false);
+        self.flush_streams(false);
     }
 
     /// Releases everything at the end of the input.
     pub fn finish(&mut self) {
         let is_truncated = !std::mem::take(&mut self.buffer).is_empty();
-        self.drain_streams(!is_truncated);
-        self.stats.damage_count += self.discard_partial_units().max(is_truncated.into());
+        let lacks_tables = !std::mem::take(&mut self.early_packets).is_empty();
+        self.flush_streams(!is_truncated);
+        self.output.release_pictures();
+        self.output.stats.damage_count += self.discard_partial_units().max((is_truncated || lacks_tables).into());
     }
 
     /// Discards all input that [`poll_units`](Self::poll_units) has not returned, but not the tables. No later unit
@@ -147,13 +186,14 @@ impl Demultiplexer {
     pub fn discard_input(&mut self) -> u64 {
         self.is_synchronized &= self.buffer.is_empty();
         self.buffer.clear();
-        while self.release_picture() {}
-        self.groups.drain(..).flatten().count() as u64 + self.discard_partial_units()
+        self.early_packets.clear();
+        self.output.release_pictures();
+        self.output.groups.drain(..).flatten().count() as u64 + self.discard_partial_units()
     }
 
     /// Returns the next audio unit, or the renditions of the next picture, lowest first.
     pub fn poll_units(&mut self) -> Option<Vec<AccessUnit>> {
-        self.groups.pop_front()
+        self.output.groups.pop_front()
     }
 
     /// Returns whether any table so far has listed a stream that is carried.
@@ -163,8 +203,11 @@ impl Demultiplexer {
 
     /// Returns what was left out.
     pub fn get_stats(&self) -> DemultiplexerStats {
-        let ignored_stream_count = self.layout.ignored_stream_count + self.tables.count_further_streams();
-        DemultiplexerStats { ignored_stream_count, ..self.stats }
+        let ignored_count = self.layout.as_ref().map_or(0, |layout| layout.ignored_stream_count);
+        DemultiplexerStats {
+            ignored_stream_count: ignored_count + self.tables.count_further_streams(),
+            ..self.output.stats
+        }
     }
 
     /// Returns how many streams had an incomplete unit.
@@ -172,223 +215,57 @@ impl Demultiplexer {
         self.streams.iter_mut().map(|stream| u64::from(stream.discard_input())).sum()
     }
 
-    fn drain_streams(&mut self, has_ended: bool) {
-        let drain_assembler = if has_ended { PesAssembler::finish_packet } else { PesAssembler::flush };
-        for index in 0..self.streams.len() {
-            let mut events = Vec::new();
-            drain_assembler(&mut self.streams[index].assembler, &mut events);
-            self.handle_events(index, events);
-            if let Stream { assembler, video: Some(video), .. } = &mut self.streams[index]
-                && !assembler.has_open_packet()
-            {
-                let mut pictures = Vec::new();
-                video.assembler.flush(video.codec, has_ended, &mut pictures);
-                self.handle_units(index, pictures);
+    fn flush_streams(&mut self, has_ended: bool) {
+        for stream in &mut self.streams {
+            if let Media::Video(video) = &mut stream.media {
+                video.flush(has_ended && !stream.reader.is_incomplete(), &mut self.output);
             }
         }
-        while self.release_picture() {}
     }
 
     fn handle_packet(&mut self, packet: &Packet<'_>) {
         if let Some(layout) = self.tables.handle_packet(packet) {
             self.set_layout(layout);
-        } else if let Some(index) = self.streams.iter().position(|stream| stream.pid == packet.pid()) {
-            let mut events = Vec::new();
-            self.streams[index].assembler.handle_packet(packet, &mut events);
-            self.handle_events(index, events);
+            for bytes in std::mem::take(&mut self.early_packets).chunks(PACKET_LENGTH) {
+                self.dispatch_packet(&Packet::new(bytes));
+            }
+        } else if self.layout.is_some() {
+            self.dispatch_packet(packet);
+        } else {
+            if self.early_packets.len() >= MAX_EARLY_INPUT_LENGTH {
+                self.early_packets.clear();
+                self.output.stats.damage_count += 1;
+            }
+            self.early_packets.extend_from_slice(packet.buffer());
+        }
+    }
+
+    fn dispatch_packet(&mut self, packet: &Packet<'_>) {
+        if let Some(stream) = self.streams.iter_mut().find(|stream| stream.pid == packet.pid()) {
+            stream.handle_packet(packet, &mut self.newest_ticks, &mut self.output);
         }
     }
 
     fn set_layout(&mut self, layout: Layout) {
-        if layout == self.layout {
+        if self.layout.as_ref() == Some(&layout) {
             return;
         }
         self.flush();
-        self.stats.damage_count += self.discard_partial_units();
-        let create_stream = |pid, video| Stream {
-            pid,
-            assembler: PesAssembler::default(),
-            default_time_us: None,
-            partial_frame: Vec::new(),
-            video,
+        self.output.release_pictures();
+        self.output.stats.damage_count += self.discard_partial_units();
+        self.output.renditions = RenditionGrouper::new(layout.video_streams.len());
+        let program = Program {
+            video: layout.video_streams.first().map(|&(_, codec)| codec),
+            audio: layout.audio_stream.map(|(_, codec)| codec),
+            opus_channel_code: layout.opus_channel_code,
         };
-        self.streams = layout.audio_stream.iter().map(|&(pid, _)| create_stream(pid, None)).collect();
-        for (rendition, &(pid, codec)) in (1..).zip(&layout.video_streams) {
-            let video = VideoStream {
-                codec,
-                rendition,
-                assembler: PictureAssembler::default(),
-                keyframes: KeyframeDetector::default(),
-                needs_keyframe: true,
-                next_index: u16::from(rendition - 1) * RENDITION_INDEX_OFFSET,
-                keyframe_delay_us: 0,
-                pictures: VecDeque::new(),
-            };
-            self.streams.push(create_stream(pid, Some(video)));
-        }
-        self.layout = layout;
+        let audio = layout.audio_stream.map(|(pid, codec)| (pid, Media::Audio(AudioStream::new(program, codec))));
+        let videos = (1..).zip(&layout.video_streams).map(|(rendition, &(pid, codec))| {
+            (pid, Media::Video(Box::new(VideoStream::new(program, codec, rendition))))
+        });
+        let create_stream = |(pid, media)| Stream { pid, reader: PesReader::default(), media };
+        self.streams = audio.into_iter().chain(videos).map(create_stream).collect();
+        self.layout = Some(layout);
         self.has_found_stream |= !self.streams.is_empty();
-    }
-
-    fn get_program(&self) -> Program {
-        Program {
-            video: self.layout.video_streams.first().map(|&(_, codec)| codec),
-            audio: self.layout.audio_stream.map(|(_, codec)| codec),
-            opus_channel_code: self.layout.opus_channel_code,
-        }
-    }
-
-    fn handle_events(&mut self, index: usize, events: Vec<PesEvent>) {
-        for event in events {
-            let (stream, mut units) = (&mut self.streams[index], Vec::new());
-            match (event, &mut stream.video) {
-                (PesEvent::Packet(packet), Some(video)) => {
-                    video.assembler.handle_packet(video.codec, packet, &mut units)
-                }
-                (event @ PesEvent::Packet(_), None) => units.push(event),
-                (PesEvent::Damage, _) => {
-                    stream.handle_loss();
-                    self.stats.damage_count += 1;
-                }
-            }
-            self.handle_units(index, units);
-        }
-    }
-
-    /// Handles `events` in which each packet of video is a whole picture.
-    fn handle_units(&mut self, index: usize, events: Vec<PesEvent>) {
-        for event in events {
-            let is_intact = match event {
-                PesEvent::Packet(packet) => self.handle_pes_packet(index, packet).is_some(),
-                PesEvent::Damage => false,
-            };
-            if !is_intact {
-                self.stats.damage_count += 1;
-                if let Some(video) = &mut self.streams[index].video {
-                    video.require_keyframe();
-                }
-            }
-        }
-    }
-
-    /// Returns `None` if `packet` is malformed.
-    fn handle_pes_packet(&mut self, index: usize, packet: PesPacket) -> Option<()> {
-        let stated_time_us = packet.timestamps.map(|(pts, _)| convert_to_microseconds(self.extend_timestamp(pts)));
-        let time_us = stated_time_us.or(self.streams[index].default_time_us)?;
-        if let (None, Some((_, AudioCodec::Aac))) = (&self.streams[index].video, self.layout.audio_stream) {
-            return self.handle_adts_frames(index, stated_time_us, &packet.payload);
-        }
-        self.streams[index].default_time_us = Some(time_us);
-        match (&self.streams[index].video, self.layout.audio_stream) {
-            (None, Some((_, codec))) => self.handle_audio(index, codec, time_us, &packet.payload),
-            _ => self.handle_picture(index, time_us, packet),
-        }
-    }
-
-    /// Returns the value nearest to the newest timestamp that equals `timestamp` in its low 33 bits.
-    fn extend_timestamp(&mut self, timestamp: u64) -> u64 {
-        let wrap_count = (self.newest_ticks + TIMESTAMP_MODULUS / 2).saturating_sub(timestamp) / TIMESTAMP_MODULUS;
-        // The limit keeps input with random timestamps far from an overflow.
-        self.newest_ticks = timestamp + wrap_count % (1 << 20) * TIMESTAMP_MODULUS;
-        self.newest_ticks
-    }
-
-    /// `stated_time_us` belongs to the first frame that starts in `payload`. Returns `None` if a frame is malformed.
-    fn handle_adts_frames(&mut self, index: usize, stated_time_us: Option<u64>, payload: &[u8]) -> Option<()> {
-        let mut bytes = std::mem::take(&mut self.streams[index].partial_frame);
-        let mut has_partial_frame = !bytes.is_empty();
-        bytes.extend_from_slice(payload);
-        let is_intact = measure_adts_frames(&bytes).is_some();
-        if !is_intact {
-            (bytes, has_partial_frame) = (payload[find_adts_frame(payload)?..].to_vec(), false);
-        }
-        let (mut frames, partial_frame) = bytes.split_at(measure_adts_frames(&bytes)?);
-        self.streams[index].partial_frame = partial_frame.to_vec();
-        if has_partial_frame {
-            let Some(frame) = split_packet(AudioCodec::Aac, &mut frames) else { return Some(()) };
-            self.handle_audio(index, AudioCodec::Aac, self.streams[index].default_time_us?, frame.payload)?;
-        }
-        let time_us = stated_time_us.or(self.streams[index].default_time_us)?;
-        self.streams[index].default_time_us = Some(time_us);
-        self.handle_audio(index, AudioCodec::Aac, time_us, frames).filter(|()| is_intact)
-    }
-
-    fn handle_audio(&mut self, index: usize, codec: AudioCodec, mut time_us: u64, mut bytes: &[u8]) -> Option<()> {
-        let parameters = CodecParameters { program: self.get_program(), picture: None };
-        while !bytes.is_empty() {
-            let packet = split_packet(codec, &mut bytes)?;
-            let payload = packet.payload.to_vec().into();
-            let unit =
-                AccessUnit { rendition: 0, is_keyframe: false, presentation_time_us: time_us, parameters, payload };
-            self.groups.push_back(vec![unit]);
-            time_us += packet.duration_us;
-            self.streams[index].default_time_us = Some(time_us);
-        }
-        Some(())
-    }
-
-    fn handle_picture(&mut self, index: usize, presentation_time_us: u64, mut packet: PesPacket) -> Option<()> {
-        let program = self.get_program();
-        let video = self.streams[index].video.as_mut()?;
-        let is_keyframe = video.keyframes.prepare_picture(video.codec, &mut packet.payload, packet.is_random_access);
-        if packet.payload.len() > MAX_FRAME_LENGTH {
-            return None;
-        }
-        video.needs_keyframe &= !is_keyframe;
-        if video.needs_keyframe {
-            self.stats.skipped_picture_count += 1;
-            return Some(());
-        }
-        let delay_ticks = packet.timestamps.map_or(0, |(pts, dts)| pts.wrapping_sub(dts) % TIMESTAMP_MODULUS);
-        let decode_delay_us = u32::try_from(convert_to_microseconds(delay_ticks)).unwrap_or(0);
-        let picture = Picture { index: video.next_index, decode_delay_us };
-        video.next_index = video.next_index.wrapping_add(1);
-        if is_keyframe {
-            video.keyframe_delay_us = decode_delay_us.into();
-        }
-        let unit = AccessUnit {
-            rendition: video.rendition,
-            is_keyframe,
-            presentation_time_us,
-            parameters: CodecParameters {
-                program: Program { video: Some(video.codec), ..program },
-                picture: Some(picture),
-            },
-            payload: packet.payload.into(),
-        };
-        video.pictures.push_back((unit.get_decode_time_us() + video.keyframe_delay_us, unit));
-        while self.is_picture_due() {
-            self.release_picture();
-        }
-        Some(())
-    }
-
-    fn iter_video(&self) -> impl Iterator<Item = &VideoStream> {
-        self.streams.iter().filter_map(|stream| stream.video.as_ref())
-    }
-
-    fn is_picture_due(&self) -> bool {
-        let Some(min_delay_us) = self.iter_video().map(|video| video.keyframe_delay_us).min() else { return false };
-        let is_overdue = |video: &VideoStream| {
-            let Some((first_time_us, _)) = video.pictures.front() else { return false };
-            let due_time_us = first_time_us + (video.keyframe_delay_us - min_delay_us);
-            let early_count = video.pictures.iter().take_while(|(time_us, _)| *time_us < due_time_us).count();
-            video.pictures.len() > MAX_WAITING_PICTURE_COUNT + early_count.min(MAX_REORDERED_PICTURE_COUNT)
-        };
-        self.iter_video().all(|video| !video.pictures.is_empty()) || self.iter_video().any(is_overdue)
-    }
-
-    /// Makes a group of the waiting pictures with the earliest time. Returns false if none waits.
-    fn release_picture(&mut self) -> bool {
-        // Renditions with different delays can round the same time differently, by two ticks of 90 kHz.
-        const ROUNDING_US: u64 = 25;
-        let times_us = self.iter_video().filter_map(|video| video.pictures.front().map(|(time_us, _)| *time_us));
-        let Some(time_us) = times_us.min() else { return false };
-        let videos = self.streams.iter_mut().filter_map(|stream| stream.video.as_mut());
-        let take_picture = |video: &mut VideoStream| {
-            video.pictures.pop_front_if(|(own_time_us, _)| *own_time_us <= time_us + ROUNDING_US).map(|(_, unit)| unit)
-        };
-        self.groups.push_back(videos.filter_map(take_picture).collect());
-        true
     }
 }

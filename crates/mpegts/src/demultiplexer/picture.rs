@@ -1,82 +1,151 @@
-//! Joins the PES packets of one picture. Multiplexers may split a picture at each NAL unit, or at a length limit.
+//! Divides a video stream into pictures at its start codes. A picture may span PES packets, or share one with others.
 
-use blindrelay_proto::bundle::MAX_FRAME_LENGTH;
-
-use super::pes::{PesEvent, PesPacket};
+use super::buffer::{StreamBuffer, UnitHeader};
+use super::pes::EndHint;
 use crate::VideoCodec;
-use crate::video::{get_continuation_length, has_slice, has_start_code};
+use crate::video::{Role, START_CODE, classify_start_code, find_start_code, get_unit_start};
 
-/// Only the next PES packet shows that a picture is complete. That wait is omitted for a packet whose length has
-/// already held a whole picture, unless the stream has ever split one.
-#[derive(Default)]
-pub struct PictureAssembler {
-    open_picture: Option<PesPacket>,
-    /// The newest presentation time stamp that a packet stated.
-    presentation_ticks: Option<u64>,
-    /// The length of the previous packet, or `None` if input is missing since then.
-    previous_length: Option<usize>,
-    max_whole_length: usize,
-    has_split_picture: bool,
+/// Stuffing ends a picture in a PES packet of unknown length once this many hints were right.
+const MIN_CONFIRMED_HINT_COUNT: u32 = 30;
+
+pub struct CodedPicture {
+    pub header: UnitHeader,
+    pub payload: Vec<u8>,
+    /// Whether the start of the picture is missing.
+    pub is_fragment: bool,
 }
 
-impl PictureAssembler {
-    /// Appends a packet to `events` for each picture that is complete.
-    pub fn handle_packet(&mut self, codec: VideoCodec, mut packet: PesPacket, events: &mut Vec<PesEvent>) {
-        let has_new_timestamp =
-            packet.timestamps.is_some_and(|(pts, _)| self.presentation_ticks.replace(pts) != Some(pts));
-        let length = packet.payload.len();
-        if let Some(mut headers) = self.open_picture.take_if(|picture| !has_slice(codec, &picture.payload)) {
-            self.has_split_picture = true;
-            headers.payload.append(&mut packet.payload);
-            headers.timestamps = packet.timestamps.or(headers.timestamps);
-            headers.is_random_access |= packet.is_random_access;
-            self.open_picture = Some(headers);
-        } else {
-            match get_continuation_length(codec, &packet.payload, has_new_timestamp) {
-                0 => self.max_whole_length = self.max_whole_length.max(self.previous_length.unwrap_or(0)),
-                end => self.continue_picture(packet.payload.drain(..end).as_slice(), events),
+/// What is known of the picture at the start of the buffer. Each index is that of a start code.
+#[derive(Default)]
+struct OpenPicture {
+    has_start_code: bool,
+    is_fragment: bool,
+    start_index: Option<usize>,
+    first_slice_index: Option<usize>,
+    /// The first header after the newest slice. It starts the next picture, unless a slice of this one follows.
+    next_header_index: Option<usize>,
+    /// With the length of the buffer at that hint.
+    hint: Option<(usize, EndHint)>,
+}
+
+impl OpenPicture {
+    fn has_slice_data(&self) -> bool {
+        self.is_fragment || self.first_slice_index.is_some()
+    }
+}
+
+/// Only the start of the next picture proves that one is complete, which delays it by a picture interval. So a picture
+/// also ends at an [`EndHint`] if such hints have been right in this stream, and none has been wrong.
+pub struct PictureSplitter {
+    codec: VideoCodec,
+    pub buffer: StreamBuffer,
+    /// The start codes before this index are classified.
+    scan_index: usize,
+    open: OpenPicture,
+    /// `None` once a PES packet has ended inside a picture.
+    confirmed_hint_count: Option<u32>,
+    /// The longest stated length that ended a picture. A longer PES packet may have reached the multiplexer's limit.
+    max_confirmed_length: usize,
+}
+
+impl PictureSplitter {
+    pub fn new(codec: VideoCodec) -> Self {
+        let (buffer, open) = Default::default();
+        Self { codec, buffer, scan_index: 0, open, confirmed_hint_count: Some(0), max_confirmed_length: 0 }
+    }
+
+    /// Returns the next picture of which `buffer` holds the successor's start.
+    pub fn poll_picture(&mut self) -> Option<CodedPicture> {
+        loop {
+            let bytes = self.buffer.as_bytes();
+            let Some(distance) = find_start_code(&bytes[self.scan_index..]) else {
+                self.scan_index = self.scan_index.max(bytes.len().saturating_sub(START_CODE.len() - 1));
+                return None;
+            };
+            self.scan_index += distance;
+            let role = classify_start_code(self.codec, &bytes[self.scan_index + START_CODE.len()..])?;
+            let (index, open) = (get_unit_start(self.codec, bytes, self.scan_index), &mut self.open);
+            if !std::mem::replace(&mut open.has_start_code, true) {
+                open.is_fragment = !is_zero(&bytes[..index]);
             }
-            if !packet.payload.is_empty() {
-                let may_exceed_limit = packet.has_stated_length() || self.max_whole_length == 0;
-                let may_continue = self.has_split_picture
-                    || (may_exceed_limit && length > self.max_whole_length)
-                    || !has_slice(codec, &packet.payload);
-                self.previous_length = Some(length);
-                events.extend(self.open_picture.take().map(PesEvent::Packet));
-                if may_continue && has_start_code(&packet.payload) {
-                    self.open_picture = Some(packet);
-                } else {
-                    events.push(PesEvent::Packet(packet));
+            match role {
+                Role::Delimiter | Role::FirstSlice if open.has_slice_data() => {
+                    let length = open.next_header_index.unwrap_or(index);
+                    return Some(self.take_picture(length));
                 }
+                Role::Header if open.has_slice_data() => {
+                    open.next_header_index = open.next_header_index.or(Some(index))
+                }
+                Role::Delimiter | Role::Header | Role::FirstSlice => {
+                    open.start_index.get_or_insert(index);
+                    open.first_slice_index = (role == Role::FirstSlice).then_some(index);
+                }
+                Role::LaterSlice => {
+                    open.is_fragment |= open.first_slice_index.is_none();
+                    open.next_header_index = None;
+                }
+                Role::Suffix => {}
             }
-        }
-        if self.open_picture.as_ref().is_some_and(|picture| picture.payload.len() > MAX_FRAME_LENGTH) {
-            self.discard_picture();
-            events.push(PesEvent::Damage);
+            self.scan_index += START_CODE.len();
         }
     }
 
-    /// Passes the open picture on if it looks complete, or if the input `has_ended`.
-    pub fn flush(&mut self, codec: VideoCodec, has_ended: bool, events: &mut Vec<PesEvent>) {
-        if has_ended || !self.has_split_picture {
-            events
-                .extend(self.open_picture.take_if(|picture| has_slice(codec, &picture.payload)).map(PesEvent::Packet));
+    /// Returns the open picture if `hint` is reliable.
+    pub fn handle_hint(&mut self, hint: EndHint) -> Option<CodedPicture> {
+        let length = Some(self.buffer.as_bytes().len()).filter(|length| *length > 0)?;
+        let has_earlier_hint = self.open.hint.replace((length, hint)).is_some_and(|(index, _)| index < length);
+        if has_earlier_hint || self.open.first_slice_index.is_none() || self.open.next_header_index.is_some() {
+            self.confirmed_hint_count = None;
         }
+        let is_confirmed = match hint.stated_length {
+            Some(stated_length) => stated_length <= self.max_confirmed_length,
+            None => self.confirmed_hint_count >= Some(MIN_CONFIRMED_HINT_COUNT),
+        };
+        // A multiplexer that avoids stuffing moves the end of a picture into the next PES packet.
+        if is_confirmed && hint.has_stuffing { self.flush() } else { None }
     }
 
-    /// Discards the open picture, and its remainder when that arrives. Returns whether one was open.
+    /// Returns the open picture if it ends at a hint, and no hint has been wrong.
+    pub fn flush(&mut self) -> Option<CodedPicture> {
+        let (length, _) = self.confirmed_hint_count.and(self.open.hint)?;
+        (length == self.buffer.as_bytes().len()).then(|| self.take_picture(length))
+    }
+
+    /// Returns the open picture at the end of the input.
+    pub fn finish(&mut self) -> Option<CodedPicture> {
+        let length = self.open.next_header_index.unwrap_or(self.buffer.as_bytes().len());
+        self.open.has_slice_data().then(|| self.take_picture(length))
+    }
+
+    /// Discards the open picture, and returns whether there was one.
     pub fn discard_picture(&mut self) -> bool {
-        self.previous_length = None;
-        self.open_picture.take().is_some()
+        (self.scan_index, self.open) = Default::default();
+        !std::mem::take(&mut self.buffer).as_bytes().is_empty()
     }
 
-    fn continue_picture(&mut self, bytes: &[u8], events: &mut Vec<PesEvent>) {
-        self.has_split_picture = true;
-        if let Some(picture) = &mut self.open_picture {
-            picture.payload.extend_from_slice(bytes);
-        } else if self.previous_length.take().is_some() {
-            // The picture was passed on too early.
-            events.push(PesEvent::Damage);
+    fn take_picture(&mut self, length: usize) -> CodedPicture {
+        let open = std::mem::take(&mut self.open);
+        self.scan_index = 0;
+        self.confirmed_hint_count.take_if(|_| open.is_fragment);
+        if let Some((hint_index, hint)) = open.hint {
+            let is_right = self.buffer.as_bytes().get(hint_index..length).is_some_and(is_zero);
+            self.confirmed_hint_count =
+                self.confirmed_hint_count.filter(|_| is_right).map(|count| count.saturating_add(1));
+            self.max_confirmed_length = self.max_confirmed_length.max(hint.stated_length.unwrap_or(0));
         }
+        let indices = open.start_index.zip(open.first_slice_index);
+        let header = indices.map_or_else(UnitHeader::default, |(start_index, slice_index)| {
+            // A timestamp belongs to the first byte of an H.264 or H.265 access unit, and otherwise to the picture
+            // header. A multiplexer that gives parameter sets a PES packet of their own may state it at the slice.
+            let has_separate_headers =
+                self.buffer.is_packet_start(start_index) && self.buffer.is_packet_start(slice_index);
+            let is_stated_at_slice = has_separate_headers || !self.codec.has_nal_units();
+            self.buffer.take_header(if is_stated_at_slice { slice_index } else { start_index })
+        });
+        CodedPicture { header, payload: self.buffer.take_bytes(length), is_fragment: open.is_fragment }
     }
+}
+
+fn is_zero(bytes: &[u8]) -> bool {
+    bytes.iter().all(|byte| *byte == 0)
 }

@@ -1,5 +1,7 @@
 //! Streams that ffmpeg encodes, and decodes again. Without ffmpeg the tests are skipped, except in CI.
 
+mod layouts;
+
 use std::io::Write;
 use std::process::{Command, Stdio};
 
@@ -294,9 +296,10 @@ fn renditions_with_different_b_frame_counts_are_grouped_by_picture() {
 
 /// At low frame rates, ffmpeg holds a picture's last rendition until the next picture.
 #[test]
-#[should_panic(expected = "a pause splits the renditions")]
 fn renditions_are_grouped_across_a_pause_of_the_input() {
-    assert!(!is_ffmpeg_missing(), "ffmpeg is needed to show that a pause splits the renditions");
+    if is_ffmpeg_missing() {
+        return;
+    }
     // The start of a PES packet with PID 0x101, which is the second stream's.
     const PACKET_PREFIX: [u8; 3] = [0x47, 0x41, 0x01];
     let source = encode_stream(1, &format!("-map 0 -map 0 {H264_OPUS}"));
@@ -313,6 +316,18 @@ fn renditions_are_grouped_across_a_pause_of_the_input() {
     };
     assert_eq!(count_groups(false), 30);
     assert_eq!(count_groups(true), 30, "a pause splits the renditions");
+}
+
+#[test]
+fn pictures_stop_waiting_for_a_rendition_that_has_ended() {
+    if is_ffmpeg_missing() {
+        return;
+    }
+    let filter = "-filter_complex [0:v]fps=1,split[low][a];[a]trim=end=2[high] -map [low] -map [high]";
+    let mut demultiplexer = Demultiplexer::default();
+    demultiplexer.push_bytes(&encode_stream(20, &format!("{filter} {H264_OPUS} -omit_video_pes_length 0")));
+    demultiplexer.flush();
+    assert_eq!(std::iter::from_fn(|| demultiplexer.poll_units()).count(), 20);
 }
 
 /// A call sends every rendition as the first.
