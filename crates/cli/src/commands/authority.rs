@@ -123,6 +123,8 @@ impl Authority {
         let file = self.key.sign_manifest_with_history(manifest.clone(), history_start);
         let staged_manifest = StagedFile::with_line(&self.manifest_path, &file.to_text())?;
         staged_manifest.share_with_directory_group()?;
+        // A copy keeps this mode, and a web server or a node reads it as another user.
+        staged_manifest.share_for_reading()?;
         self.credentials.save(&self.credentials_path)?;
         staged_manifest.replace()?;
         self.manifest_file = Some(file);

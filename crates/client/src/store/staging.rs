@@ -18,6 +18,7 @@ use super::file::MAX_FILE_LENGTH;
 const TEMPORARY_PREFIX: &str = ".blindrelay-";
 const OWNER_MODE: u32 = 0o600;
 const GROUP_MODE: u32 = 0o060;
+const READ_MODE: u32 = 0o444;
 const GROUP_WRITE_MODE: u32 = 0o020;
 /// How long [`DirectoryLock::acquire`] waits.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(30);
@@ -82,6 +83,12 @@ impl StagedFile {
         let is_shared =
             directory.mode() & GROUP_WRITE_MODE != 0 && fchown(&self.file, None, Some(directory.gid())).is_ok();
         if is_shared { self.set_mode(OWNER_MODE | GROUP_MODE) } else { Ok(()) }
+    }
+
+    /// Lets every user read the file, which must hold no secret.
+    pub fn share_for_reading(&self) -> Result<(), FileError> {
+        let metadata = self.file.metadata().map_err(|cause| FileError::write(&self.path, cause))?;
+        self.set_mode(metadata.mode() | READ_MODE)
     }
 
     fn set_mode(&self, mode: u32) -> Result<(), FileError> {
