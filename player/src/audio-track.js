@@ -62,7 +62,7 @@ export class AudioTrack {
     this.#statistics.receivedAudioCount += 1;
     const configText = JSON.stringify(config);
     if (configText !== this.#configText) {
-      this.discardMedia();
+      this.#closeDecoder();
       this.#configText = configText;
       this.unsupportedCodec = typeof AudioDecoder === "function" ? "" : config.codec;
     }

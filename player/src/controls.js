@@ -35,6 +35,8 @@ export class Controls {
   #isMuted = false;
   #volume = getElement("volume", HTMLInputElement);
   #quality = getElement("quality", HTMLSelectElement);
+  /** The rendition that is called "High". It does not fall while the user has chosen one, so their label stays. */
+  #highestRendition = 0;
   #audio;
 
   /**
@@ -46,7 +48,13 @@ export class Controls {
     const fullScreenButton = getElement("full-screen", HTMLButtonElement);
     fullScreenButton.onclick = toggleFullScreen;
     document.onfullscreenchange = updateFullScreenButton;
-    getElement("picture", HTMLCanvasElement).ondblclick = toggleFullScreen;
+    const picture = getElement("picture", HTMLCanvasElement);
+    // The first click of a double click may have removed a button that covered the picture.
+    document.onclick = ({ detail, target }) => {
+      if (detail === 1) {
+        picture.ondblclick = target === picture ? toggleFullScreen : null;
+      }
+    };
     getElement("mute", HTMLButtonElement).onclick = () => this.#toggleMute();
     getElement("unblock", HTMLButtonElement).onclick = () => this.#setMuted(false);
     this.#volume.oninput = () => this.#setMuted(false);
@@ -63,9 +71,11 @@ export class Controls {
     const selectedValue = this.#quality.value;
     // The user's choice stays in the menu while the publisher does not send it.
     const listed = [...new Set([...numbers, this.maxRendition ?? 0])].filter(Boolean).sort((a, b) => a - b);
-    const getLabel = (/** @type {number} */ index) =>
-      index === listed.length - 1 ? "High" : index === 0 ? "Low" : `Medium${listed.length > 3 ? ` ${index}` : ""}`;
-    const options = listed.map((number, index) => new Option(getLabel(index), String(number))).reverse();
+    const highest = Math.max(...listed, this.maxRendition ? this.#highestRendition : 0);
+    this.#highestRendition = highest;
+    const getLabel = (/** @type {number} */ number) =>
+      number === highest ? "High" : number === 1 ? "Low" : `Medium${highest > 3 ? ` ${number - 1}` : ""}`;
+    const options = listed.map((number) => new Option(getLabel(number), String(number))).reverse();
     const hasChoice = options.length > 1 || Boolean(this.maxRendition);
     this.#quality.replaceChildren(
       new Option("Automatic", ""),
@@ -107,19 +117,19 @@ export class Controls {
       return;
     }
     const key = event.key.toLowerCase();
-    // The shortcuts also apply on the closed quality menu. An open menu takes the keys itself.
-    if (key === "m") {
+    if (key === "m" && !event.repeat) {
       this.#toggleMute();
-    } else if (key === "f") {
+    } else if (key === "f" && !event.repeat) {
       toggleFullScreen();
-    } else if (key === "arrowup" || key === "arrowdown") {
+    } else if ((key === "arrowup" || key === "arrowdown") && event.target !== this.#quality) {
       this.#volume.valueAsNumber += key === "arrowup" ? VOLUME_STEP : -VOLUME_STEP;
       this.#setMuted(this.#isMuted && key === "arrowdown");
     } else if (key === "escape" && document.body.classList.contains("full-window")) {
       toggleFullScreen();
-    } else {
+    } else if (key !== "m") {
       return;
     }
+    // On the quality menu, M would also select "Medium".
     event.preventDefault();
   }
 }

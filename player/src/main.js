@@ -3,16 +3,12 @@
 /** @import { Command, PageEvent, Statistics } from "./messages.js" */
 
 import { Controls, exitFullScreen, getElement, setText } from "./controls.js";
+import { PageState } from "./page-state.js";
 import { Playback } from "./playback.js";
+import { RETRY_INTERVAL_MS, isClockAhead, sleepWithJitter } from "./site.js";
 import { STATE_TEXTS, TICKET_STATES } from "./states.js";
 
 const PAGE_UPDATE_INTERVAL_MS = 250;
-/** Sound without a picture is explained after this long. A joiner may wait for a keyframe. */
-const FIRST_PICTURE_TIMEOUT_MS = 3000;
-/** After the user turns the video on, the relay waits for a keyframe. Only a longer wait is the connection's fault. */
-const VIDEO_START_TIMEOUT_MS = 10_000;
-/** The site is reported if the worker has not started after this long. */
-const LOAD_TIMEOUT_MS = 8000;
 /** @type {Record<string, string>} */
 const CARRIER_TEXTS = { webtransport: "WebTransport (UDP)", websocket: "WebSocket (TCP)" };
 
@@ -33,18 +29,15 @@ export const statistics = {
 const canvas = getElement("picture", HTMLCanvasElement);
 const playback = new Playback(canvas, statistics);
 playback.video.onDecoderError = () => sendCommand({ type: "requireKeyframe" });
+const state = new PageState(playback);
+const { unsupportedFormats } = state;
 const controls = new Controls(playback.audio, (rendition) => {
   playback.video.setEnabled(rendition !== 0);
+  state.setVideoOff(rendition === 0);
   sendCommand({ type: "setMaxRendition", rendition });
 });
 /** @type {Worker | undefined} */
 let worker;
-let state = { name: "loading", isFinal: false, since: 0 };
-/** The formats that no browser decodes, by track. An entry goes when a playable frame arrives. */
-const unsupportedFormats = { audio: "", video: "", stream: "" };
-let tracks = { hasAudio: true, hasVideo: true };
-/** When the video was last off by the user's choice. It is reset once a later picture is shown. */
-let videoOffTime = -Infinity;
 let lastPageUpdate = 0;
 
 /** @param {Command} command */
@@ -60,60 +53,31 @@ function setState(name, isFinal) {
   if (state.isFinal) {
     return;
   }
-  state = { name, isFinal, since: performance.now() };
+  state.setViewerState(name, isFinal);
   if (isFinal) {
     playback.discardMedia();
     playback.video.clearPicture();
     exitFullScreen();
   }
   updatePage();
+  if (name === "expired") {
+    checkClock();
+  }
 }
 
-/** Returns the viewer's state, refined by what the page can decode. */
-function getShownState() {
-  const now = performance.now();
-  if (state.name === "loading" && now >= LOAD_TIMEOUT_MS) {
-    return "site-unavailable";
+/** The viewer compares a ticket's expiry with the device's clock. */
+async function checkClock() {
+  if (await isClockAhead()) {
+    state.setViewerState("clock-ahead", true);
+    updatePage();
   }
-  const isVideoStarting = now < videoOffTime + VIDEO_START_TIMEOUT_MS;
-  // Without audio, no frame arrives while the video is off.
-  if (["paused", "connecting"].includes(state.name) && !tracks.hasAudio && isVideoStarting) {
-    return controls.maxRendition === 0 ? "video-off" : "video-starting";
-  }
-  if (state.name !== "playing" && state.name !== "audio-only") {
-    return state.name;
-  }
-  if (unsupportedFormats.stream) {
-    return "unsupported-stream";
-  }
-  if (controls.maxRendition === 0) {
-    return "video-off";
-  }
-  if (unsupportedFormats.video || playback.video.unsupportedCodec) {
-    return "unsupported-video";
-  }
-  if (!tracks.hasVideo) {
-    return "no-video";
-  }
-  if (playback.video.hasPicture) {
-    return state.name === "playing" && playback.hasVideoStopped ? "still-picture" : state.name;
-  }
-  if (isVideoStarting || !tracks.hasAudio || now < state.since + FIRST_PICTURE_TIMEOUT_MS) {
-    return "video-starting";
-  }
-  return state.name === "playing" ? "no-video" : state.name;
 }
 
 function updatePage() {
   lastPageUpdate = performance.now();
-  if (controls.maxRendition === 0) {
-    videoOffTime = lastPageUpdate;
-  } else if (playback.video.hasPicture) {
-    videoOffTime = -Infinity;
-  }
-  const name = getShownState();
+  const name = state.getShownName();
   const [heading, explanation] = STATE_TEXTS[name] ?? [name, ""];
-  const isPlaying = state.name === "playing" || state.name === "audio-only";
+  const { isPlaying, tracks } = state;
   const videoFormat = unsupportedFormats.video || playback.video.unsupportedCodec;
   const audioFormat = unsupportedFormats.stream ? "" : unsupportedFormats.audio || playback.audio.unsupportedCodec;
   document.body.dataset.state = name;
@@ -150,9 +114,12 @@ function handleEvent(event) {
       return controls.setRenditions(event.numbers);
     case "unsupported":
       unsupportedFormats[event.track] = event.format;
+      if (event.track === "audio") {
+        playback.recordAudioArrival();
+      }
       break;
     case "tracks":
-      tracks = event;
+      state.tracks = event;
       if (!event.hasVideo) {
         unsupportedFormats.video = "";
         playback.video.removeTrack();
@@ -198,20 +165,33 @@ function startPlayer() {
   if (typeof WebAssembly !== "object" || typeof VideoDecoder !== "function") {
     return setState("unsupported-browser", true);
   }
+  startWorker();
+  handleAnimationFrame();
+}
+
+function startWorker() {
   worker = new Worker("worker.js", { type: "module" });
-  worker.onerror = () => setState("load-failed", true);
+  // A script that throws gives an `ErrorEvent`, and one that the site did not deliver gives a plain event.
+  worker.onerror = (event) =>
+    event instanceof ErrorEvent ? setState("load-failed", true) : sleepWithJitter(RETRY_INTERVAL_MS).then(startWorker);
   worker.onmessage = (/** @type {MessageEvent<PageEvent[]>} */ { data: events }) => {
     events.forEach(handleEvent);
     advancePlayback();
   };
   sendCommand({ type: "start", ticket: decodeEscapes(location.hash.slice(1)) });
-  handleAnimationFrame();
+  sendCommand({ type: "setMaxRendition", rendition: controls.maxRendition });
 }
 
 getElement("ticket-form", HTMLFormElement).onsubmit = (event) => {
   event.preventDefault();
   const text = decodeEscapes(getElement("ticket", HTMLTextAreaElement).value);
   location.hash = encodeURIComponent(text.trim().replace(/^\S*#/, "") || text);
+};
+getElement("ticket", HTMLTextAreaElement).onkeydown = (event) => {
+  if (event.key === "Enter" && !event.isComposing) {
+    event.preventDefault();
+    getElement("ticket-form", HTMLFormElement).requestSubmit();
+  }
 };
 addEventListener("hashchange", () => location.reload());
 addEventListener("pagehide", () => sendCommand({ type: "leave" }));

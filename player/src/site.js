@@ -3,8 +3,10 @@
 /** The timeout of a request doubles with each incomplete body, so that a slow connection completes it. */
 const MIN_REQUEST_TIMEOUT_MS = 10_000;
 const MAX_REQUEST_TIMEOUT_MS = 160_000;
-const RETRY_INTERVAL_MS = 2000;
+export const RETRY_INTERVAL_MS = 2000;
 const PROBE_TIMEOUT_MS = 1500;
+/** A smaller error of the device's clock is unlikely to be the reason why a ticket counts as expired. */
+const MAX_CLOCK_ERROR_MS = 30 * 60_000;
 
 /**
  * Waits for half to all of `maxDelayMs`, which spreads the requests of an audience.
@@ -38,10 +40,22 @@ export async function fetchManifest() {
   return new TextDecoder().decode(await fetchFile("manifest"));
 }
 
-/** Returns whether the site answers, which shows that the device has a network. */
-export function probeSite() {
+/** Returns the headers of a new response of the site, if it answers. */
+function fetchHeaders() {
   return fetch("manifest", { method: "HEAD", cache: "no-store", signal: AbortSignal.timeout(PROBE_TIMEOUT_MS) }).then(
-    () => true,
-    () => false,
+    (response) => response.headers,
+    () => undefined,
   );
+}
+
+/** Returns whether the site answers, which shows that the device has a network. */
+export async function probeSite() {
+  return (await fetchHeaders()) !== undefined;
+}
+
+/** Returns whether the device's clock is far ahead of the site's. A cache states the age of the `Date` header. */
+export async function isClockAhead() {
+  const headers = await fetchHeaders();
+  const siteTime = Date.parse(headers?.get("Date") ?? "") + Number(headers?.get("Age")) * 1000;
+  return Date.now() > siteTime + MAX_CLOCK_ERROR_MS;
 }

@@ -13,6 +13,7 @@ export const STATE_TEXTS = {
   "video-off": ["Audio only", "You have turned the video off in the quality menu."],
   "video-starting": ["Live", "Waiting for the picture."],
   "still-picture": ["Live sound, no new picture", ""],
+  "still-video": ["No new picture", ""],
   "no-video": ["Live", "There is sound, but no picture."],
   paused: ["Paused", "The broadcaster is not sending. Playback starts by itself when they do."],
   "broadcast-ended": ["The broadcast has ended", "Playback starts by itself with the next broadcast."],
@@ -23,11 +24,23 @@ export const STATE_TEXTS = {
   incompatible: ["This player is out of date", `Reload the page. If that does not help: ${TELL_OPERATOR}`],
   removed: ["You were removed", "An administrator removed you from this channel."],
   expired: ["This link has expired", ASK_FOR_LINK],
+  "clock-ahead": [
+    "This device’s clock is ahead",
+    "By its date, the link has expired. Correct the date and time, and reload the page.",
+  ],
   replaced: ["This link is in use on too many devices", "Reload the page to watch on this one."],
   refused: ["This link is no longer valid", ASK_FOR_LINK],
   left: ["You left the broadcast", "Reload the page to watch again."],
   "no-ticket": ["Open your personal link", "Or paste the link or ticket that you were sent."],
   "damaged-ticket": ["This link is incomplete or damaged", "Paste the whole link. Its last letters are “end”."],
+  invite: [
+    "This is an invite to a call",
+    "Open it with the program “blindrelay call dial”, or paste a link to a broadcast.",
+  ],
+  "not-a-ticket": [
+    "This is not a link to a broadcast",
+    "It is another kind of blindrelay record. Paste the link or ticket that you were sent.",
+  ],
   "foreign-ticket": ["This link is from another organization", "This site plays only its own broadcasts."],
   "needs-key": ["This ticket needs your own key", "Open it with the program “blindrelay watch”."],
   "no-manifest": ["This player is not set up", `The file “manifest” is missing or invalid. ${TELL_OPERATOR}`],
@@ -43,4 +56,4 @@ export const STATE_TEXTS = {
 };
 
 /** The states in which the page offers a field for a link. */
-export const TICKET_STATES = ["no-ticket", "damaged-ticket"];
+export const TICKET_STATES = ["no-ticket", "damaged-ticket", "invite", "not-a-ticket"];

@@ -47,6 +47,8 @@ export class VideoTrack {
   /** The rendition that is being decoded. */
   rendition = 0;
   hasPicture = false;
+  /** When the current picture became due, on the page's clock. */
+  presentationTime = -Infinity;
   /** Lets the viewer prepare the next keyframe for a new decoder, which an open GOP needs. */
   onDecoderError = () => {};
   /** @type {VideoEvent[]} */
@@ -137,6 +139,7 @@ export class VideoTrack {
     const frame = dueFrames.at(-1) ?? (this.hasPicture ? undefined : this.#decoded[0]);
     if (frame && this.#isEnabled) {
       this.hasPicture = true;
+      this.presentationTime = performance.now();
       this.#undrawnFrame?.close();
       this.#undrawnFrame = frame.clone();
     }

@@ -72,6 +72,19 @@ export class PlayerPage {
     return player;
   }
 
+  /** Suspends the page's next audio output, as the autoplay policy does. Playwright's calls count as a user's action. */
+  blockAutoplay() {
+    return this.page.evaluate(() => {
+      window.AudioContext = class extends AudioContext {
+        /** @param {AudioContextOptions} [options] */
+        constructor(options) {
+          super(options);
+          this.suspend();
+        }
+      };
+    });
+  }
+
   /**
    * Moves this tab behind a new one, or to the front.
    * @param {boolean} isHidden

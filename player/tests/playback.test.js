@@ -3,64 +3,87 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { Playback } from "../src/playback.js";
+import { FakeVideoDecoder, PACKET_DURATION_MS, Simulation, createPacket, createPicture } from "./simulation.js";
 
-/** @import { Statistics, VideoEvent } from "../src/messages.js" */
+/** @import { VideoEvent } from "../src/messages.js" */
 
-const TICK_INTERVAL_MS = 5;
-
-class FakeVideoDecoder {
-  decodeQueueSize = 0;
-  /** @param {{ output(frame: object): void }} callbacks */
-  constructor({ output }) {
-    /** @param {object} chunk */
-    this.decode = (chunk) => output({ ...chunk, clone: () => ({ ...chunk, close() {} }), close() {} });
-  }
-  configure() {}
-  close() {}
-}
-Object.assign(globalThis, { document: {}, VideoDecoder: FakeVideoDecoder, EncodedVideoChunk: Object });
-
-/**
- * @param {number} presentationMs
- * @param {number} decodeMs
- * @param {boolean} isKeyframe
- * @returns {VideoEvent}
- */
-function createPicture(presentationMs, decodeMs, isKeyframe) {
-  const timestamps = { timestamp: presentationMs * 1000, decodeTimestamp: decodeMs * 1000 };
-  return { type: "video", ...timestamps, rendition: 1, ...(isKeyframe && { codec: "vp8" }), data: new Uint8Array() };
-}
+const DURATION_MS = 40_000;
 
 /**
  * Plays `arrivals` until 5 s after the last. Returns the clock and the presentation time of each drawn picture.
- * @param {import("node:test").TestContext} context
  * @param {{ arrivalMs: number, frame: VideoEvent }[]} arrivals
  */
-function listDrawnPictures(context, arrivals) {
-  let now = 0;
-  const clock = context.mock.method(performance, "now", () => now);
-  /** @type {{ drawMs: number, presentationMs: number }[]} */
-  const pictures = [];
-  /** @param {VideoFrame} frame */
-  const drawImage = ({ timestamp }) => pictures.push({ drawMs: now, presentationMs: timestamp / 1000 });
-  const canvas = /** @type {HTMLCanvasElement} */ (/** @type {unknown} */ ({ getContext: () => ({ drawImage }) }));
-  const playback = new Playback(canvas, /** @type {Statistics} */ ({}));
-  const advanceUntil = (/** @type {number} */ endMs) => {
-    for (; now < endMs; now += TICK_INTERVAL_MS) {
-      playback.advance();
-    }
-  };
+function listDrawnPictures(arrivals) {
+  const simulation = new Simulation();
   for (const { arrivalMs, frame } of arrivals) {
-    advanceUntil(arrivalMs);
-    playback.addFrame(frame);
+    simulation.advanceUntil(arrivalMs);
+    simulation.playback.addFrame(frame);
   }
-  advanceUntil(now + 5000);
-  clock.mock.restore();
-  return pictures;
+  simulation.advanceUntil(simulation.now + 5000);
+  return simulation.pictures;
 }
 
-test("B-frames that are reordered by seconds are all drawn, also after a restart of the encoder", (context) => {
+/**
+ * Plays both tracks for `DURATION_MS`. From `changeMs` on, their timestamps have the given offsets.
+ * @param {{ changeMs: number, audioOffsetMs?: number, videoOffsetMs?: number, channelCount?: number }} change
+ */
+function playTracks({ changeMs, audioOffsetMs = 0, videoOffsetMs = 0, channelCount = 1 }) {
+  const simulation = new Simulation();
+  for (let now = 0; now < DURATION_MS; now += PACKET_DURATION_MS) {
+    const [time, hasChanged] = [10_000_000 + now, now >= changeMs];
+    simulation.advanceUntil(now);
+    simulation.playback.addFrame(hasChanged ? createPacket(time + audioOffsetMs, channelCount) : createPacket(time));
+    const videoTime = hasChanged ? time + videoOffsetMs : time;
+    simulation.playback.addFrame(createPicture(videoTime, videoTime, now % 2000 === 0));
+  }
+  return simulation;
+}
+
+/** @param {number[]} times */
+function findMaxGap(times) {
+  return Math.max(...[...times, DURATION_MS].map((time, index) => time - (times[index - 1] ?? 0)));
+}
+
+test("both tracks keep playing if their timestamps are unrelated or jump", () => {
+  const offsetsMs = [-3_600_000, -22_000, 22_000, 3_600_000];
+  const changes = [
+    ...offsetsMs.flatMap((offsetMs) => [{ audioOffsetMs: offsetMs }, { videoOffsetMs: offsetMs }]),
+    ...[...offsetsMs, -3000, 3000].map((offsetMs) => ({ audioOffsetMs: offsetMs, videoOffsetMs: offsetMs })),
+  ];
+  // At the start, at a keyframe, and within a GOP.
+  for (const change of [0, 10_000, 10_500].flatMap((changeMs) => changes.map((change) => ({ changeMs, ...change })))) {
+    const simulation = playTracks(change);
+    const gapsMs = [simulation.listAudioStarts(), simulation.pictures.map(({ drawMs }) => drawMs)].map(findMaxGap);
+    assert.ok(Math.max(...gapsMs) < 500, `audio and video have gaps of ${gapsMs} ms with ${JSON.stringify(change)}`);
+  }
+});
+
+test("tracks that arrive seconds apart play in synchrony", () => {
+  for (const videoOffsetMs of [-8000, -1400, 0, 2000]) {
+    const simulation = playTracks({ changeMs: 0, videoOffsetMs });
+    const drawMs = simulation.pictures.find(({ presentationMs }) => presentationMs === 10_020_000)?.drawMs;
+    const errorMs = Number(drawMs) - Number(simulation.listAudioStarts()[20_000 / PACKET_DURATION_MS]);
+    assert.ok(Math.abs(errorMs) <= 40, `the picture is ${errorMs} ms late with an offset of ${videoOffsetMs} ms`);
+  }
+});
+
+test("a change of the audio format loses no packet", () => {
+  const simulation = playTracks({ changeMs: 10_000, channelCount: 2 });
+  simulation.advanceUntil(DURATION_MS + 1000);
+  assert.equal(simulation.listAudioStarts().length, DURATION_MS / PACKET_DURATION_MS);
+});
+
+test("gapless audio whose timestamps have jitter is played whole", () => {
+  const simulation = new Simulation();
+  for (let index = 0; index < 500; index++) {
+    simulation.now = 1 + index * PACKET_DURATION_MS;
+    simulation.playback.audio.addPacket(createPacket(simulation.now + ((index * 7) % 16)));
+    simulation.playback.audio.advance(simulation.now - 100, simulation.now);
+  }
+  assert.equal(simulation.listAudioStarts().length, 500);
+});
+
+test("B-frames that are reordered by seconds are all drawn, also after a restart of the encoder", () => {
   const presentationIndices = [0, 4, 2, 1, 3, 7, 5, 6];
   for (const intervalMs of [1000, 2000]) {
     const arrivals = [...presentationIndices, ...presentationIndices].map((presentationIndex, index) => ({
@@ -68,14 +91,14 @@ test("B-frames that are reordered by seconds are all drawn, also after a restart
       frame: createPicture((presentationIndex + 2) * intervalMs, (index % 8) * intervalMs, presentationIndex === 0),
     }));
     arrivals.slice(8).forEach((arrival) => (arrival.arrivalMs += 5000));
-    const drawnIndices = listDrawnPictures(context, arrivals).map((picture) => picture.presentationMs / intervalMs - 2);
+    const drawnIndices = listDrawnPictures(arrivals).map((picture) => picture.presentationMs / intervalMs - 2);
     const expectedIndices = [...presentationIndices.keys()];
     // The first picture is also drawn before it is due.
     assert.deepEqual(drawnIndices, [0, ...expectedIndices, ...expectedIndices]);
   }
 });
 
-test("the picture continues when an encoder catches up by more than the queue holds", (context) => {
+test("the picture continues when an encoder catches up by more than the queue holds", () => {
   for (const { intervalMs, stallMs, gopLength } of [
     { intervalMs: 16, stallMs: 12_000, gopLength: 120 },
     { intervalMs: 16, stallMs: 10_000, gopLength: 500 },
@@ -87,7 +110,7 @@ test("the picture continues when an encoder catches up by more than the queue ho
       const frame = createPicture(timeMs, timeMs, index % gopLength === 0);
       return { arrivalMs: timeMs < 60_000 ? timeMs : Math.max(timeMs, resumeMs), frame };
     });
-    const pictures = listDrawnPictures(context, arrivals).filter(({ drawMs }) => drawMs >= resumeMs);
+    const pictures = listDrawnPictures(arrivals).filter(({ drawMs }) => drawMs >= resumeMs);
     const gapsMs = pictures.map(({ drawMs }, index) => drawMs - (pictures[index - 1]?.drawMs ?? resumeMs));
     const maxGapMs = Math.max(...gapsMs);
     assert.ok(pictures.length > 0 && maxGapMs < 500, `no picture for ${maxGapMs} ms after a stall of ${stallMs} ms`);
@@ -97,10 +120,7 @@ test("the picture continues when an encoder catches up by more than the queue ho
 test("expected failure: skipping a backlog keeps the decoder, which an open GOP needs", (context) => {
   const close = context.mock.method(FakeVideoDecoder.prototype, "close");
   const frames = Array.from({ length: 700 }, (_, index) => createPicture(index * 16, index * 16, index % 120 === 0));
-  const pictures = listDrawnPictures(
-    context,
-    frames.map((frame, index) => ({ arrivalMs: index && 100, frame })),
-  );
+  const pictures = listDrawnPictures(frames.map((frame, index) => ({ arrivalMs: index && 100, frame })));
   assert.ok(pictures.length < 600);
   assert.equal(close.mock.callCount(), 1, "the bug no longer shows");
 });

@@ -1,7 +1,7 @@
 // The built player in Chromium, against real processes. No test asserts a duration.
 
 import assert from "node:assert/strict";
-import { readFile, rm, writeFile } from "node:fs/promises";
+import { readFile, rm, stat, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -184,6 +184,27 @@ test("the quality follows the rate of the path, and the sound continues", async 
   assert.equal((await player.waitForProgress()).decoderErrorCount, 0);
 });
 
+test("the end of an outage shows neither a pause nor the old picture as live", async (context) => {
+  const [cluster, path] = [new Cluster(), new ImpairedPath()];
+  context.after(() => cluster.stop());
+  await path.startCluster(cluster, 1);
+  await cluster.startPublisher();
+  cluster.startEncoder(FIRST_PROGRAM.replace("-g 15", "-g 9000"));
+  const player = await openPlayer(context, await cluster.createLink("ada"));
+  await player.waitForState("playing", "Live");
+  path.lossPercent = 100;
+  await player.waitForState("reconnecting", "Reconnecting");
+  await sleep(11_000);
+  const states = await player.page.evaluateHandle(() => {
+    const states = new Set([document.body.dataset.state]);
+    new MutationObserver(() => states.add(document.body.dataset.state)).observe(document.body, { attributes: true });
+    return states;
+  });
+  path.lossPercent = 0;
+  await player.page.waitForFunction((states) => states.size > 1, states);
+  assert.deepEqual(await states.evaluate((states) => [...states]), ["reconnecting", "video-starting"]);
+});
+
 test("a background tab keeps playing the sound, and returns with the current picture", async (context) => {
   const cluster = await startCluster(context, 1);
   await cluster.startPublisher();
@@ -287,7 +308,7 @@ test("an unusable link, site or browser is explained", async (context) => {
     [link.slice(0, -30), "damaged-ticket", "This link is incomplete or damaged"],
     [cluster.siteUrl + foreignTicket, "foreign-ticket", "This link is from another organization"],
     [`${cluster.siteUrl}#${keylessTicket.trim()}`, "needs-key", "This ticket needs your own key"],
-    [link.replace(/ticket-\d+/, "ticket-99"), "incompatible", "This player is out of date"],
+    [link.replace(/ticket-\d+/, "ticket-99"), "damaged-ticket", "This link is incomplete or damaged"],
   ])) {
     await player.page.goto(url);
     await player.waitForState(state, heading);
@@ -297,6 +318,12 @@ test("an unusable link, site or browser is explained", async (context) => {
   await sleep(1000);
   const expiredPlayer = await openPlayer(context, expiredLink, PHONE);
   await expiredPlayer.waitForState("expired", "This link has expired");
+
+  const advanceClock = () => void (Date.now = () => new Date().getTime() + 2 * 365 * 86_400_000);
+  cluster.workerSuffix = `(${advanceClock})();`;
+  const fastDevice = await openPlayer(context, link, { ...PHONE, initScript: advanceClock });
+  await fastDevice.waitForState("clock-ahead", "This device’s clock is ahead");
+  cluster.workerSuffix = "";
 
   const initScript = () => Reflect.deleteProperty(window, "VideoDecoder");
   const oldBrowser = await openPlayer(context, link, { initScript });
@@ -319,6 +346,11 @@ test("an unusable link, site or browser is explained", async (context) => {
   await player.page.goto(await cluster.createLink("joe"));
   await player.waitForState("no-gateway", "This broadcast is not available in browsers");
   assert.deepEqual(player.errors, []);
+});
+
+test("a web server that runs as another user can read a copy of the signed manifest", async (context) => {
+  const cluster = await startCluster(context, 1);
+  assert.equal((await stat(join(cluster.directory, "manifest"))).mode & 0o777, 0o644);
 });
 
 test("the link and the ffmpeg command that dev prints work together", async (context) => {

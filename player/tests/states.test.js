@@ -54,6 +54,11 @@ testPage("the last picture of a stalled video track is not shown as live", async
   await player.waitForState("still-picture", "Live sound, no new picture");
 });
 
+testPage("a stalled video track is reported beside audio that cannot be played", async (cluster, player) => {
+  cluster.startEncoder(`${VIDEO_INPUT}:d=1 ${AUDIO_INPUT} ${CODECS} -c:a mp2 -max_interleave_delta 100000`);
+  await player.waitForState("still-picture", "Live sound, no new picture");
+});
+
 testPage("the message about an unsupported track goes with that track", async (cluster, player) => {
   const encoder = cluster.startEncoder(`${VIDEO_INPUT} ${AUDIO_INPUT} -c:v mpeg2video -c:a libopus`);
   await player.waitForState("unsupported-video", "This browser cannot show the video");
@@ -67,11 +72,14 @@ testPage("the message about an unsupported track goes with that track", async (c
 });
 
 testPage("Audio only on a broadcast without audio does not blame the publisher", async (cluster, player) => {
-  await startPlayback(cluster, player, VIDEO_INPUT);
+  const encoder = await startPlayback(cluster, player, VIDEO_INPUT);
   await player.page.selectOption("#quality", "0");
   // The viewer reports a pause after 1 s without a frame.
   await player.page.waitForTimeout(4000);
   await player.waitForState("video-off", "Audio only");
+  await encoder.stopProcess();
+  await player.page.selectOption("#quality", "");
+  await player.waitForState("paused", "Paused");
 });
 
 testPage("a joiner of a broadcast without video is not told that it is paused", async (cluster, player) => {
@@ -190,12 +198,82 @@ testPage("a request to the site that fails or hangs is reported and repeated", a
   await player.waitForState("paused", "Paused");
 });
 
+testPage("a script that the site fails to deliver is reported and requested again", async (_, player) => {
+  const context = player.page.context();
+  for (const name of ["controls.js", "tunnels.js"]) {
+    await context.route(`**/${name}`, (route) => route.fulfill({ status: 503 }), { times: 1 });
+  }
+  await player.page.reload();
+  await player.page.getByText("A file of the player has not arrived").waitFor();
+  await player.page.waitForSelector("[data-state=paused]");
+});
+
+testPage("Enter submits a pasted link", async (cluster, player) => {
+  const link = player.page.url();
+  await player.page.goto(cluster.siteUrl);
+  await player.page.fill("#ticket", link);
+  await player.page.keyboard.press("Enter");
+  await player.waitForState("paused", "Paused");
+});
+
+testPage("holding M toggles the sound once", async (_, { page }) => {
+  await page.keyboard.down("m");
+  await page.keyboard.down("m");
+  await page.waitForTimeout(500);
+  await page.getByRole("button", { name: "Unmute" }).waitFor();
+});
+
+testPage("a double tap on Turn on sound only turns the sound on", async (cluster, player) => {
+  const { page } = player;
+  await player.blockAutoplay();
+  await page.setViewportSize({ width: 360, height: 640 });
+  await startPlayback(cluster, player);
+  await page.locator("#unblock").waitFor();
+  const expectedBox = await page.locator("#controls").boundingBox();
+  await page.dblclick("#unblock", { position: { x: 40, y: 22 }, delay: 150 });
+  await player.waitForTone(440);
+  await page.locator("#unblock").waitFor({ state: "hidden" });
+  assert.deepEqual(await page.locator("#controls").boundingBox(), expectedBox);
+});
+
+testPage("all controls are visible in a low window", async (cluster, player) => {
+  await player.blockAutoplay();
+  await startPlayback(cluster, player);
+  await player.page.locator("#unblock").waitFor();
+  for (const [width, height] of /** @type {const} */ ([
+    [844, 340],
+    [720, 405],
+    [480, 270],
+    [320, 240],
+  ])) {
+    await player.page.setViewportSize({ width, height });
+    await player.waitForState("playing", "Live");
+    for (const id of ["unblock", "mute", "volume", "quality", "full-screen"]) {
+      const box = await player.page.locator(`#${id}`).boundingBox();
+      assert.ok(box && box.x + box.width <= width && box.y + box.height <= height, `${id} in ${width} × ${height}`);
+    }
+  }
+});
+
+testPage("the chosen quality keeps its label when the other renditions end", async (cluster, player) => {
+  const encoder = await startPlayback(cluster, player, `${VIDEO_INPUT} -map 0 -map 0 -map 0`);
+  await player.page.selectOption("#quality", "Low");
+  await encoder.stopProcess();
+  await startPlayback(cluster, player, VIDEO_INPUT);
+  const labels = await waitUntil(
+    () => player.page.locator("option").allTextContents(),
+    ({ length }) => length === 3,
+  );
+  assert.deepEqual(labels, ["Automatic", "Low", "Audio only"]);
+});
+
 testPage("the keys set the sound, also after a choice in the quality menu", async (cluster, player) => {
   const { page } = player;
   const waitForButton = (/** @type {string} */ name) => page.getByRole("button", { name, exact: true }).waitFor();
   await startPlayback(cluster, player);
+  await page.press("#full-screen", "ArrowDown");
   await page.press("#quality", "ArrowDown");
-  assert.deepEqual([await page.inputValue("#quality"), await page.inputValue("#volume")], ["", "90"]);
+  assert.deepEqual([await page.inputValue("#quality"), await page.inputValue("#volume")], ["0", "90"]);
   await waitForButton("Mute");
   await page.press("#quality", "m");
   await page.keyboard.press("ArrowDown");

@@ -4,7 +4,6 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setImmediate } from "node:timers/promises";
 
-import { AudioTrack } from "../src/audio-track.js";
 import { Timeline } from "../src/timeline.js";
 import { openTunnel } from "../src/tunnels.js";
 import { VideoTrack } from "../src/video-track.js";
@@ -56,42 +55,6 @@ test("a WebTransport tunnel sends a whole burst, and drops what exceeds its queu
     await setImmediate();
     assert.equal(writtenCount, expectedCount);
   }
-});
-
-test("gapless audio whose timestamps have jitter is played whole", () => {
-  let now = 1;
-  class FakeNode {
-    length = 960;
-    connect() {}
-    start() {}
-  }
-  class FakeContext {
-    state = "running";
-    sampleRate = 48_000;
-    getOutputTimestamp = () => ({ contextTime: this.currentTime, performanceTime: now });
-    get currentTime() {
-      return now / 1000;
-    }
-  }
-  class FakeDecoder {
-    /** @param {{ output(data: object): void }} callbacks */
-    constructor({ output }) {
-      this.decode = () => output({ numberOfChannels: 0, sampleRate: 48_000, close() {} });
-    }
-    configure() {}
-  }
-  Object.assign(globalThis, { AudioContext: FakeContext, AudioDecoder: FakeDecoder });
-  for (const name of ["AudioBuffer", "AudioBufferSourceNode", "EncodedAudioChunk", "GainNode"]) {
-    Reflect.set(globalThis, name, FakeNode);
-  }
-  const statistics = /** @type {import("../src/messages.js").Statistics} */ ({ playedAudioCount: 0 });
-  const track = new AudioTrack(statistics);
-  const config = { codec: "opus", sampleRate: 48_000, numberOfChannels: 1 };
-  for (let index = 0; index < 500; index++, now += 20) {
-    track.addPacket({ type: "audio", timestamp: (now + ((index * 7) % 16)) * 1000, config, data: new Uint8Array() });
-    track.advance(now - 100, now);
-  }
-  assert.equal(statistics.playedAudioCount, 500);
 });
 
 test("a slide that arrives while the page is hidden is drawn when the page is shown", () => {

@@ -2,6 +2,7 @@
 
 use blindrelay_proto::text::{FormatError, Kind, Protection, TextRecord};
 use blindrelay_proto::{Manifest, Reachable, Signed, TicketFile, Trust, UnixTime, VerifyingKey, ViewerAccess, codec};
+use zeroize::Zeroizing;
 
 /// Returns the ticket with the relays that have a gateway, and the site's manifest. An error is the name of the state
 /// that explains the failure.
@@ -11,7 +12,9 @@ use blindrelay_proto::{Manifest, Reachable, Signed, TicketFile, Trust, UnixTime,
 pub fn read_access(ticket_text: &str, manifest_text: &str) -> Result<(ViewerAccess, Trust), &'static str> {
     let mut access = read_ticket(ticket_text).map_err(|error| match error {
         FormatError::Missing => "no-ticket",
-        FormatError::Version(_) => "incompatible",
+        FormatError::Version(version) if !has_altered_version(ticket_text, version) => "incompatible",
+        FormatError::Kind { found: Kind::Invite, .. } => "invite",
+        FormatError::Kind { .. } => "not-a-ticket",
         FormatError::KeyRequired | FormatError::PassphraseRequired => "needs-key",
         _ => "damaged-ticket",
     })?;
@@ -36,8 +39,18 @@ pub fn read_access(ticket_text: &str, manifest_text: &str) -> Result<(ViewerAcce
     if relays.is_empty() { Err("no-gateway") } else { Ok((access, trust)) }
 }
 
+/// Returns whether the checksum of the record in `text`, which states `version`, is that of a supported version.
+fn has_altered_version(text: &str, version: u32) -> bool {
+    let replace_version =
+        |supported: u32| Zeroizing::new(text.replace(&format!("-{version}-"), &format!("-{supported}-")));
+    (1..=Kind::Ticket.get_version()).any(|supported| replace_version(supported).parse::<TextRecord>().is_ok())
+}
+
 fn read_ticket(text: &str) -> Result<ViewerAccess, FormatError> {
     let record: TextRecord = text.parse()?;
+    if !matches!(record.kind, Kind::Ticket | Kind::KeylessTicket) {
+        return Err(FormatError::Kind { expected: Kind::Ticket, found: record.kind });
+    }
     if record.protection != Protection::None {
         return Err(FormatError::PassphraseRequired);
     }
@@ -50,4 +63,24 @@ pub fn read_manifest(text: &str) -> Option<Trust> {
     let ((organization, manifest), _forks): ((VerifyingKey, Signed<Manifest>), _) =
         codec::decode_prefix(&record.body).ok()?;
     Trust::with_manifest(organization, manifest, UnixTime(0)).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn state_names_the_likely_cause_of_an_unusable_link() {
+        let encode_record = |kind, version| {
+            TextRecord { version, ..TextRecord::new(kind, Protection::None, vec![7; 40]) }.encode().to_string()
+        };
+        for (text, expected) in [
+            (encode_record(Kind::Ticket, 9), "incompatible"),
+            (encode_record(Kind::Ticket, 2).replace("-2-", "-9-"), "damaged-ticket"),
+            (encode_record(Kind::Invite, 2), "invite"),
+            (encode_record(Kind::Credential, 2), "not-a-ticket"),
+        ] {
+            assert_eq!(read_access(&text, "").err(), Some(expected));
+        }
+    }
 }

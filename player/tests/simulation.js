@@ -1,0 +1,115 @@
+// A page's playback on a simulated clock, with decoders that output at once.
+
+import { Playback } from "../src/playback.js";
+
+/** @import { AudioEvent, Statistics, VideoEvent } from "../src/messages.js" */
+
+export const PACKET_DURATION_MS = 20;
+const TICK_INTERVAL_MS = 5;
+
+export class FakeVideoDecoder {
+  decodeQueueSize = 0;
+  /** @param {{ output(frame: object): void }} callbacks */
+  constructor({ output }) {
+    /** @param {object} chunk */
+    this.decode = (chunk) => output({ ...chunk, clone: () => ({ ...chunk, close() {} }), close() {} });
+  }
+  configure() {}
+  close() {}
+}
+
+class FakeAudioDecoder {
+  /** @param {{ output(data: object): void }} callbacks */
+  constructor({ output }) {
+    this.decode = () => output({ numberOfChannels: 0, sampleRate: 48_000, close() {} });
+  }
+  configure() {}
+}
+
+class FakeAudioContext {
+  state = "running";
+  sampleRate = 48_000;
+  getOutputTimestamp = () => ({ contextTime: this.currentTime, performanceTime: performance.now() });
+  get currentTime() {
+    return performance.now() / 1000;
+  }
+}
+
+/** Stands in for buffers too. */
+class FakeAudioNode {
+  /**
+   * The start of each source that was not stopped before it.
+   * @type {Map<FakeAudioNode, number>}
+   */
+  static startTimes = new Map();
+  length = 48 * PACKET_DURATION_MS;
+  connect() {}
+  /** @param {number} seconds */
+  start(seconds) {
+    FakeAudioNode.startTimes.set(this, seconds * 1000);
+  }
+  stop() {
+    if (Number(FakeAudioNode.startTimes.get(this)) > performance.now()) {
+      FakeAudioNode.startTimes.delete(this);
+    }
+  }
+}
+
+Object.assign(globalThis, {
+  document: {},
+  VideoDecoder: FakeVideoDecoder,
+  EncodedVideoChunk: Object,
+  AudioDecoder: FakeAudioDecoder,
+  EncodedAudioChunk: Object,
+  AudioContext: FakeAudioContext,
+  AudioBuffer: FakeAudioNode,
+  AudioBufferSourceNode: FakeAudioNode,
+  GainNode: FakeAudioNode,
+});
+
+/**
+ * @param {number} presentationMs
+ * @param {number} decodeMs
+ * @param {boolean} isKeyframe
+ * @returns {VideoEvent}
+ */
+export function createPicture(presentationMs, decodeMs, isKeyframe) {
+  const timestamps = { timestamp: presentationMs * 1000, decodeTimestamp: decodeMs * 1000 };
+  return { type: "video", ...timestamps, rendition: 1, ...(isKeyframe && { codec: "vp8" }), data: new Uint8Array() };
+}
+
+/**
+ * @param {number} presentationMs
+ * @returns {AudioEvent}
+ */
+export function createPacket(presentationMs, numberOfChannels = 1) {
+  const config = { codec: "opus", sampleRate: 48_000, numberOfChannels };
+  return { type: "audio", timestamp: presentationMs * 1000, config, data: new Uint8Array() };
+}
+
+/** Replaces `performance.now` of the process. */
+export class Simulation {
+  now = 0;
+  /** @type {{ drawMs: number, presentationMs: number }[]} */
+  pictures = [];
+
+  constructor() {
+    performance.now = () => this.now;
+    FakeAudioNode.startTimes.clear();
+    /** @param {VideoFrame} frame */
+    const drawImage = ({ timestamp }) => this.pictures.push({ drawMs: this.now, presentationMs: timestamp / 1000 });
+    const canvas = /** @type {unknown} */ ({ getContext: () => ({ drawImage, clearRect() {} }) });
+    this.playback = new Playback(/** @type {HTMLCanvasElement} */ (canvas), /** @type {Statistics} */ ({}));
+  }
+
+  /** @param {number} endMs */
+  advanceUntil(endMs) {
+    for (; this.now < endMs; this.now += TICK_INTERVAL_MS) {
+      this.playback.advance();
+    }
+  }
+
+  listAudioStarts() {
+    return [...FakeAudioNode.startTimes.values()];
+  }
+}
