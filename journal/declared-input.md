@@ -56,6 +56,13 @@ fails the command only if the input ends by itself, which a microphone does not.
 A live frame's age counts from the last time at which the pipe was seen empty. The first version used the time of the read, which makes the
 audio of a suspended process look fresh.
 
+## Test data
+
+`publish` without `--input` replaced a real broadcast with test data. Requiring `--input` was built first, and dropped because it broke the quick start of
+0.3.0 and about 30 scripts. Such a publisher now registers as a standby does, so the roster decides on the vacancy and no check can be outdated. A plain standby would not do: once
+superseded it would wait, and fill the real publisher's next outage with test data. The cost is a start that is 1 s later on a channel that has been used.
+A publisher that is paused or reaches no relay still counts as absent. A call without an input displaces nobody, so it only warns.
+
 ## Tests
 
 `crates/cli/src/media/session/tests.rs`, and `caller_input.rs` and `media/input_command.rs` in `crates/cli/tests/commands`.

@@ -1,6 +1,6 @@
 //! `publish`.
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -20,6 +20,9 @@ use crate::failure::{FailureKind, classify_refusal, failure};
 
 /// After the end of its input, a broadcast lasts until it is this old, so that waiting viewers can finish their handshakes.
 const MIN_BROADCAST_DURATION: Duration = Duration::from_secs(3);
+/// Test data that no flag asks for waits this long for a vacant channel. A roster node reports a vacancy after 1 s, or 2.5 s
+/// after its own start.
+const VACANCY_TIMEOUT: Duration = Duration::from_millis(3500);
 
 #[derive(Args)]
 pub struct PublishOptions {
@@ -49,9 +52,20 @@ pub async fn publish_channel(context: &Context, options: PublishOptions) -> Resu
     let expiry = credential.credential().expiry;
     let metrics = options.metrics.map(|address| PublisherMetrics::start(address, expiry)).transpose()?;
     let config = PublisherConfig { signer: credential.signer, trust, audit: None };
-    let start = if options.standby { Publisher::start_standby } else { Publisher::start };
+    let needs_vacancy = options.source.is_unspecified() && !options.standby;
+    let start = match role {
+        SenderRole::Standby => Publisher::start_standby,
+        _ if needs_vacancy => Publisher::start_when_vacant,
+        _ => Publisher::start,
+    };
     let publisher = start(config, &options.session.get_network_options())?;
-    let client = PublishClient { publisher, metrics, live_since: OnceCell::new() };
+    let client = PublishClient {
+        publisher,
+        metrics,
+        needs_vacancy,
+        vacancy_deadline: Cell::new(None),
+        live_since: OnceCell::new(),
+    };
     let session = run_session(context.output, &options.session, &client, Some(source), Sink::default());
     context.run_storing_manifests(&options.manifest, || client.publisher.get_trust(), session).await
 }
@@ -59,7 +73,31 @@ pub async fn publish_channel(context: &Context, options: PublishOptions) -> Resu
 struct PublishClient {
     publisher: Publisher,
     metrics: Option<PublisherMetrics>,
+    /// Whether the command fails instead of replacing another publisher.
+    needs_vacancy: bool,
+    /// Is set while the roster reports no vacancy.
+    vacancy_deadline: Cell<Option<Instant>>,
     live_since: OnceCell<Instant>,
+}
+
+impl PublishClient {
+    fn is_channel_occupied(&self) -> bool {
+        self.vacancy_deadline.get().is_some_and(|deadline| Instant::now() >= deadline)
+    }
+
+    fn handle_state(&self, state: PublisherState) -> Update {
+        if matches!(state, PublisherState::Ended(PublisherEnd::Stopped)) && self.is_channel_occupied() {
+            let message = "another publisher is live on the channel, and test data does not replace it; to take over, \
+                           name the media with --input or --input-command";
+            return Update::State(State::ended(message, Some(FailureKind::InvalidInput)));
+        }
+        let is_waiting = self.needs_vacancy && state == PublisherState::Standby;
+        self.vacancy_deadline.set(is_waiting.then(|| Instant::now() + VACANCY_TIMEOUT));
+        if state == PublisherState::Live {
+            self.live_since.get_or_init(Instant::now);
+        }
+        if is_waiting { Update::Unknown } else { Update::State(describe_state(state)) }
+    }
 }
 
 impl Client for PublishClient {
@@ -69,12 +107,7 @@ impl Client for PublishClient {
 
     async fn next_update(&self) -> Option<Update> {
         Some(match self.publisher.next_event().await? {
-            PublisherEvent::State(state) => {
-                if state == PublisherState::Live {
-                    self.live_since.get_or_init(Instant::now);
-                }
-                Update::State(describe_state(state))
-            }
+            PublisherEvent::State(state) => self.handle_state(state),
             PublisherEvent::KeyframeRequested => Update::KeyframeRequested,
             PublisherEvent::Bitrate { bits_per_second } => Update::Bitrate { bits_per_second },
             PublisherEvent::Carrier(event) => Update::Carrier(event),
@@ -115,6 +148,9 @@ impl Client for PublishClient {
     }
 
     async fn handle_progress(&self, totals: &Totals) {
+        if self.is_channel_occupied() {
+            self.publisher.close().await;
+        }
         // The calls fail only once the publisher has ended, which the session reports.
         if let Some(metrics) = &self.metrics
             && let Ok(status) = self.publisher.get_status().await

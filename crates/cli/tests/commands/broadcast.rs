@@ -92,7 +92,7 @@ fn second_publisher_supersedes_the_first() {
     let mut first = cluster.start_publisher("");
     let viewer = cluster.start_viewer("ada", "");
     viewer.wait_for_frames();
-    let _second = cluster.start_publisher("");
+    let _second = cluster.start_publisher("--input synthetic");
     first.assert_exit(7);
     viewer.wait_for_frames();
 }

@@ -32,6 +32,12 @@ impl Publisher {
         Self::spawn_driver(options, |now, entropy| PublisherNode::new_standby(config, now, entropy))
     }
 
+    /// Starts a publisher that is a [standby](Self::start_standby) until it first goes live, so it replaces no live one.
+    /// From then on it behaves like one from [`start`](Self::start), and ends if it is superseded.
+    pub fn start_when_vacant(config: PublisherConfig, options: &NetworkOptions) -> Result<Self, Error> {
+        Self::spawn_driver(options, |now, entropy| PublisherNode::new_when_vacant(config, now, entropy))
+    }
+
     fn spawn_driver(
         options: &NetworkOptions,
         create_node: impl FnOnce(Now, Entropy) -> PublisherNode,

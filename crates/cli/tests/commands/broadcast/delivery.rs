@@ -98,3 +98,16 @@ fn waiting_viewer_gets_an_input_that_ends_before_its_handshake() {
     publisher.assert_exit(0);
     wait_until(|| viewer.get_stdout() == INPUT, || viewer.get_stderr());
 }
+
+#[test]
+fn publisher_without_an_input_takes_only_a_vacant_channel() {
+    let cluster = Cluster::start(1, 1);
+    let mut test_publisher = cluster.start_publisher("");
+    test_publisher.wait_for_stderr("sends test data");
+    let mut publisher = cluster.start_publisher("--input -");
+    test_publisher.assert_exit(7);
+    let mut late_publisher = cluster.spawn_process("publish --duration 20s");
+    late_publisher.assert_exit(2);
+    late_publisher.wait_for_stderr("another publisher is live");
+    publisher.terminate();
+}
