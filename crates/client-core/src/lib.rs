@@ -17,7 +17,9 @@ pub mod tunnel;
 mod viewer;
 
 pub use blindrelay_session::FailoverReason;
-pub use call::{CallEnd, CallEvent, CallNode, CallState, HostNetwork, PolledCalls, RelayBudget};
+pub use call::{
+    CallEnd, CallEvent, CallNode, CallState, HostNetwork, PolledCalls, ReadCounter, RelayBudget, TransferObserver,
+};
 pub use publisher::{
     InputMode, InputObserver, InputStats, PublisherConfig, PublisherEnd, PublisherEvent, PublisherNode, PublisherState,
     PublisherStatus, UplinkStatus,

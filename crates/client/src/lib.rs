@@ -17,7 +17,7 @@ pub use blindrelay_client_core as node;
 pub use blindrelay_e2ee::audit::KeyLog;
 pub use blindrelay_e2ee::{
     AnswerMode, CallEnd as SessionEnd, CallId, Frame, FrameDescription, OutgoingFrame, Position, ReceivedFrame,
-    SafetyCode, SealError, SenderStats,
+    SafetyCode, SealError, SenderStats, TransferId, TransferProgress,
 };
 pub use blindrelay_net::impairment::{ProfileError, QueueKind};
 pub use blindrelay_net::{Interface, LinkProfile, get_now};

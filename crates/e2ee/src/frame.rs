@@ -87,6 +87,7 @@ impl From<&Frame> for OutgoingFrame {
 /// A frame's position in sender order. The positions of the frames that a receiver accepts only increase (I6).
 ///
 /// Only `incarnation` and `counter` are compared, so a frame has the same position at every receiver.
+/// A call's reliable frame has the position of the sealed frame that completed it, which several can share.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Position {
     /// The publisher's incarnation. In a call, the number counts this side's confirmed sessions and the key is zero.
@@ -167,6 +168,9 @@ pub enum SealError {
     /// The caller did not finish the bundle when `is_bundle_full` returned true.
     #[error("the bundle is full and must be finished before the next frame")]
     BundleFull,
+    /// Too many reliable frames of a call are pending. The SDK waits instead of returning this.
+    #[error("the call's buffer for reliable frames is full")]
+    BufferFull,
 }
 
 /// Why a bundle was rejected.

@@ -27,8 +27,8 @@ pub use broadcast::{
     ReceiverEvent, Refusal, SenderEvent, SenderStats, SliceError, split_hello,
 };
 pub use call::{
-    AnswerMode, CallEnd, CallEvent, CallId, CallSession, KEEP_ALIVE_INTERVAL, OutputCheck, PathProposal, PeerProgress,
-    SafetyCode,
+    AnswerMode, CallEnd, CallEvent, CallId, CallSession, KEEP_ALIVE_INTERVAL, OutputCheck, PathProposal, SafetyCode,
+    TransferId, TransferProgress,
 };
 pub use frame::{BundleError, Frame, FrameDescription, OutgoingFrame, Position, ReceivedFrame, SealError};
 pub use gap_counter::{Gap, MAX_KEYFRAME_WAIT};

@@ -13,7 +13,7 @@ use crate::audit::Auditor;
 use crate::epoch::{Epoch, split_key_id};
 use crate::frame::{Frame, Position, ReceivedFrame};
 use crate::gap_counter::GapCounter;
-use crate::plaintext::decode_plaintext;
+use crate::plaintext::{Trailer, decode_plaintext};
 
 /// The most generations whose keys are held.
 const MAX_GENERATION_COUNT: usize = 64;
@@ -46,6 +46,8 @@ pub struct FrameOpener {
     pub echo_origin: Option<Instant>,
     /// The greatest timestamp of an authentic frame, even a stale one.
     pub newest_timestamp_ms: Option<u64>,
+    /// That of the last accepted frame.
+    pub trailer: Trailer,
     /// An earlier run may have accepted the frames with a lower timestamp.
     pub first_timestamp_ms: u64,
     /// The end of a suspension, until the sender's timestamp of that instant is bounded. No frame is accepted meanwhile.
@@ -70,6 +72,7 @@ impl FrameOpener {
             gaps: GapCounter::default(),
             echo_origin: None,
             newest_timestamp_ms: None,
+            trailer: Trailer::default(),
             first_timestamp_ms: 0,
             resumed_at: None,
             incarnation,
@@ -178,11 +181,11 @@ impl FrameOpener {
             }
             _ => self.open_in_new_epoch(key_id, &metadata, ciphertext)?,
         };
-        let (description, payload, echo_offset_ms) = decode_plaintext(plaintext.into()).ok_or(OpenError::Malformed)?;
+        let (description, payload, trailer) = decode_plaintext(plaintext.into()).ok_or(OpenError::Malformed)?;
         self.newest_timestamp_ms = self.newest_timestamp_ms.max(Some(header.timestamp_ms));
         let was_suspended = self.resumed_at.is_some();
-        if let Some(origin) = self.echo_origin.filter(|_| echo_offset_ms != 0)
-            && let Some(echoed_ms) = header.timestamp_ms.checked_sub_signed(echo_offset_ms)
+        if let Some(origin) = self.echo_origin.filter(|_| trailer.echo_offset_ms != 0)
+            && let Some(echoed_ms) = header.timestamp_ms.checked_sub_signed(trailer.echo_offset_ms)
         {
             self.record_answer(now, origin + Duration::from_millis(echoed_ms), header.timestamp_ms);
         }
@@ -190,6 +193,7 @@ impl FrameOpener {
             return Err(OpenError::Stale);
         }
         self.last_counter = Some(counter);
+        self.trailer = trailer;
         if header.layer > 0 {
             self.last_picture = Some((counter, header.layer));
         }

@@ -2,39 +2,61 @@
 //!
 //! In a call the padding starts with an echo if that fits: the frame's timestamp minus the newest one of the peer. It
 //! proves that the frame was sealed after that, which makes each such frame the answer to a challenge (I7).
+//! Once a session has carried reliable frames, the echo is followed by the count of their segments.
 
 use blindrelay_proto::codec;
 use bytes::{Buf, Bytes};
 
 use crate::frame::{FrameDescription, OutgoingFrame};
 
-/// Replaces the contents of `plaintext` with those of `frame`. An `echo_offset_ms` of 0 is no echo.
-pub fn encode_plaintext(frame: &OutgoingFrame, echo_offset_ms: i64, plaintext: &mut Vec<u8>) {
+/// A trailer without an echo, and with a low `segment_count`, has this many bytes.
+pub const MIN_TRAILER_LENGTH: usize = 2;
+
+/// What a call's frame states after its payload.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Trailer {
+    /// 0 is no echo.
+    pub echo_offset_ms: i64,
+    /// How many of the session's frames, up to this one, are segments of reliable frames. Their loss is no gap.
+    pub segment_count: u64,
+    /// Whether this frame is one of them.
+    pub is_segment: bool,
+}
+
+/// Replaces the contents of `plaintext` with those of `frame`.
+pub fn encode_plaintext(frame: &OutgoingFrame, trailer: Trailer, plaintext: &mut Vec<u8>) {
     let FrameDescription { presentation_time_us, codec_parameters } = &frame.description;
     plaintext.clear();
     plaintext.extend(codec::encode(&(presentation_time_us, codec_parameters, frame.frame.payload.len())));
     plaintext.extend_from_slice(&frame.frame.payload);
-    if echo_offset_ms != 0 {
-        let echo = codec::encode(&echo_offset_ms);
-        if plaintext.len() + echo.len() <= frame.padded_length {
-            plaintext.extend(echo);
-        }
-    }
-    plaintext.resize(plaintext.len().max(frame.padded_length), 0);
+    let mark = trailer.segment_count * 2 + u64::from(trailer.is_segment);
+    let mark = if mark == 0 { Vec::new() } else { codec::encode(&mark) };
+    // The length does not depend on the payload's, if that leaves `MIN_TRAILER_LENGTH` bytes of padding.
+    let length = match mark.len() {
+        0 => plaintext.len().max(frame.padded_length),
+        mark_length => (plaintext.len() + MIN_TRAILER_LENGTH).max(frame.padded_length) + mark_length - 1,
+    };
+    let echo = (trailer.echo_offset_ms != 0).then(|| codec::encode(&trailer.echo_offset_ms));
+    let echo = echo.filter(|echo| plaintext.len() + echo.len() + mark.len() <= length);
+    plaintext.extend_from_slice(echo.as_deref().unwrap_or(&[0]));
+    plaintext.extend(mark);
+    plaintext.resize(length, 0);
 }
 
-/// Returns the description, the payload and the echo's offset in `plaintext`.
-pub fn decode_plaintext(mut plaintext: Bytes) -> Option<(FrameDescription, Bytes, i64)> {
+/// Returns the description, the payload and the trailer in `plaintext`.
+pub fn decode_plaintext(mut plaintext: Bytes) -> Option<(FrameDescription, Bytes, Trailer)> {
     let ((presentation_time_us, codec_parameters, payload), padding): ((_, _, &[u8]), _) =
         codec::decode_prefix(&plaintext).ok()?;
     let description =
         FrameDescription { presentation_time_us, codec_parameters: plaintext.slice_ref(codec_parameters) };
-    let echo_offset_ms = codec::decode_prefix(padding).map_or(0, |(offset_ms, _)| offset_ms);
+    let (echo_offset_ms, remainder) = codec::decode_prefix(padding).unwrap_or_default();
+    let (mark, _) = codec::decode_prefix::<u64>(remainder).unwrap_or_default();
+    let trailer = Trailer { echo_offset_ms, segment_count: mark / 2, is_segment: mark % 2 == 1 };
     // Unlike a slice, this allocates no reference count for a frame without padding and parameters.
     let payload_length = payload.len();
     plaintext.advance(plaintext.len() - padding.len() - payload_length);
     plaintext.truncate(payload_length);
-    Some((description, plaintext, echo_offset_ms))
+    Some((description, plaintext, trailer))
 }
 
 #[test]
@@ -50,10 +72,13 @@ fn padding_hides_the_lengths_of_the_payload_and_the_description() {
         frame.description = FrameDescription { presentation_time_us, codec_parameters: Bytes::from_static(b"opus") };
         frame.padded_length = 300;
         let mut plaintext = Vec::new();
-        encode_plaintext(&frame, -10_000, &mut plaintext);
-        assert_eq!(plaintext.len(), 300);
-        let expected_offset_ms = if payload_length < 290 { -10_000 } else { 0 };
-        let expected = (frame.description, frame.frame.payload, expected_offset_ms);
-        assert_eq!(decode_plaintext(plaintext.into()), Some(expected));
+        for (segment_count, is_segment, expected_length) in [(0, false, 300), (5, false, 300), (200, true, 301)] {
+            let mut trailer = Trailer { echo_offset_ms: -10_000, segment_count, is_segment };
+            encode_plaintext(&frame, trailer, &mut plaintext);
+            assert_eq!(plaintext.len(), expected_length);
+            trailer.echo_offset_ms *= i64::from(payload_length < 290);
+            let expected = (frame.description.clone(), frame.frame.payload.clone(), trailer);
+            assert_eq!(decode_plaintext(plaintext.clone().into()), Some(expected));
+        }
     }
 }

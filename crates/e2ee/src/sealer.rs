@@ -9,12 +9,13 @@ use blindrelay_proto::bundle::{
 use blindrelay_proto::{Bundle, Identity, Instant};
 use blindrelay_sframe::SealingKey;
 use bytes::Bytes;
+use zeroize::Zeroizing;
 
 use crate::audit::{Auditor, Fingerprint, SealRecord, compute_fingerprint};
 use crate::epoch::Epoch;
 use crate::frame::{Frame, OutgoingFrame, SealError};
 use crate::layer_table::LayerTable;
-use crate::plaintext::encode_plaintext;
+use crate::plaintext::{Trailer, encode_plaintext};
 
 /// An epoch ends this long after its first frame.
 const RATCHET_INTERVAL: Duration = Duration::from_secs(2);
@@ -33,8 +34,8 @@ pub struct FrameSealer {
     pub auditor: Auditor,
     /// Frames are sealed only before this instant.
     pub valid_until: Instant,
-    /// The newest timestamp of a call's peer, which padded frames echo.
-    pub peer_timestamp_ms: Option<u64>,
+    /// What a call's next frame states after its payload.
+    pub trailer: Trailer,
     origin: Instant,
     active: Option<ActiveEpoch>,
     bundle_count: u64,
@@ -42,7 +43,7 @@ pub struct FrameSealer {
     frames: Vec<(FrameHeader, Range<usize>)>,
     ciphertexts: Vec<u8>,
     /// A buffer that `seal_frame` reuses.
-    plaintext: Vec<u8>,
+    plaintext: Zeroizing<Vec<u8>>,
     pub layers: LayerTable,
 }
 
@@ -52,14 +53,14 @@ impl FrameSealer {
         Self {
             auditor,
             valid_until: Instant::ZERO,
-            peer_timestamp_ms: None,
+            trailer: Trailer::default(),
             origin,
             active: None,
             bundle_count: 0,
             last_header: None,
             frames: Vec::new(),
             ciphertexts: Vec::new(),
-            plaintext: Vec::new(),
+            plaintext: Zeroizing::default(),
             layers: LayerTable::default(),
         }
     }
@@ -136,10 +137,7 @@ impl FrameSealer {
         let scope = self.auditor.scope;
         let metadata = header.encode_metadata(&scope.stream, scope.incarnation);
         let start = self.ciphertexts.len();
-        let echo_offset_ms = self.peer_timestamp_ms.and_then(|peer_ms| timestamp_ms.checked_signed_diff(peer_ms));
-        // An offset of 0 would mean no echo, and the echo of an earlier timestamp is true as well.
-        let echo_offset_ms = echo_offset_ms.map_or(0, |offset_ms| if offset_ms == 0 { 1 } else { offset_ms });
-        encode_plaintext(frame, echo_offset_ms, &mut self.plaintext);
+        encode_plaintext(frame, self.trailer, &mut self.plaintext);
         let info = active.key.seal(&metadata, &self.plaintext, &mut self.ciphertexts).map_err(|_| SealError::Paused)?;
         active.first_frame_at.get_or_insert(now);
         self.layers.record_frame(now, header.layer, self.ciphertexts.len() - start);

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use blindrelay_e2ee::{self as e2ee, CallId, ReceivedFrame, SafetyCode};
+use blindrelay_e2ee::{self as e2ee, CallId, ReceivedFrame, SafetyCode, TransferId};
 use blindrelay_proto::{InviteId, TrustError};
 
 use crate::RelayFault;
@@ -82,8 +82,15 @@ pub enum CallEvent {
         /// The invite that the source used.
         invite: InviteId,
     },
-    /// The other party's next frame, authentic and in order.
+    /// The other party's next live frame, or the next frame of its default transfer. Each kind is authentic and in order.
     Frame(ReceivedFrame),
+    /// The next frame of one of the other party's transfers, except the default one.
+    TransferFrame {
+        /// As the other party has named it.
+        transfer: TransferId,
+        /// The frame.
+        frame: ReceivedFrame,
+    },
     /// Frames before the next one, or before the end of the call, are missing. The gap before a new handshake can follow
     /// the first frames after it.
     Gap {
@@ -109,4 +116,14 @@ pub enum CallEvent {
         /// The relay's address.
         address: SocketAddr,
     },
+}
+
+impl CallEvent {
+    /// Returns the frame of a `Frame` or `TransferFrame` event.
+    pub fn get_frame(&self) -> Option<&ReceivedFrame> {
+        match self {
+            Self::Frame(frame) | Self::TransferFrame { frame, .. } => Some(frame),
+            _ => None,
+        }
+    }
 }

@@ -4,7 +4,6 @@
 //! relay at which the reporter is present, and the reporter asks that relay to bridge the two links.
 
 mod caller;
-mod data_pacing;
 mod event;
 mod host_network;
 mod listener;
@@ -13,16 +12,16 @@ mod paths;
 mod relay_budget;
 mod renditions;
 mod routing;
-mod send_window;
 mod sender;
 mod session_output;
 mod standby_probe;
+mod transfer;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use blindrelay_e2ee::{AnswerMode, CallId, CallSession, OutgoingFrame, SealError};
+use blindrelay_e2ee::{AnswerMode, CallId, CallSession, OutgoingFrame, SealError, TransferId};
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{
     Bootstrap, Counters, Entropy, Instant, Invite, InviteId, Node, Now, Outbox, Signer, StreamId, Track, Trust,
@@ -42,6 +41,8 @@ pub use self::listener::PolledCalls;
 use self::paths::PathSet;
 pub use self::relay_budget::RelayBudget;
 use self::sender::MediaSender;
+use self::transfer::TransferState;
+pub use self::transfer::{ReadCounter, TransferObserver};
 use crate::TrustHolder;
 use crate::relay_connection::{Membership, RANKED_POLICY, RelayConnection};
 use crate::suspension::{RestoreCheck, detect_restore, was_suspended};
@@ -52,11 +53,6 @@ const RECONNECTING_TIMEOUT: Duration = Duration::from_millis(1200);
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A node runs every `CHECK_INTERVAL`, so this interval between two runs is a stall.
 const MIN_STALL: Duration = Duration::from_millis(150);
-/// Input waits this long for an interrupted call. A listener has ended the call by then.
-const INTERRUPTION_TIMEOUT: Duration = Duration::from_secs(15);
-/// A link with this backlog is about to make its input wait, and a full window counts as the second.
-const FULL_LINK_BACKLOG: Duration = Duration::from_millis(400);
-const FULL_WINDOW_BACKLOG: Duration = Duration::from_millis(600);
 
 enum Role {
     Caller(Box<Caller>),
@@ -85,8 +81,7 @@ pub struct CallNode {
     session: CallSession,
     paths: PathSet,
     sender: MediaSender,
-    /// See [`set_blocking_input`](Self::set_blocking_input).
-    has_blocking_input: bool,
+    transfers: TransferState,
     relay: Option<SocketAddr>,
     /// Whether frames were lost since the last video frame.
     has_gap: bool,
@@ -102,8 +97,6 @@ pub struct CallNode {
     restore_check: Option<RestoreCheck>,
     network_monitor: Option<NetworkMonitor>,
     next_check: Instant,
-    /// Since when no frame could reach the peer, while this process ran.
-    interrupted_since: Option<Instant>,
     state: CallState,
     /// The `Ringing` or `Connected` state of the current call.
     call_state: Option<CallState>,
@@ -159,7 +152,7 @@ impl CallNode {
             role,
             phase: Phase::Running,
             sender: MediaSender::new(connection.stream()),
-            has_blocking_input: false,
+            transfers: TransferState::default(),
             connection,
             bootstrap: Bootstrap::default(),
             relay_budget: RelayBudget::default(),
@@ -176,7 +169,6 @@ impl CallNode {
             restore_check: None,
             network_monitor: None,
             next_check: now.instant,
-            interrupted_since: None,
             state: CallState::Connecting,
             call_state: None,
             events: VecDeque::from([CallEvent::State(CallState::Connecting)]),
@@ -189,11 +181,6 @@ impl CallNode {
             self.connection.first_zone = zone;
             self.select_relays();
         }
-    }
-
-    /// Sets whether the input can wait. [`get_backlog`](Self::get_backlog) then also follows the other party's receipts.
-    pub fn set_blocking_input(&mut self, has_blocking_input: bool) {
-        self.has_blocking_input = has_blocking_input;
     }
 
     /// Replaces the default budget of six relays. Call it before the first `advance`.
@@ -221,10 +208,15 @@ impl CallNode {
     }
 
     /// Seals `frame` and returns its counter. A reporter is paused until its owner has polled the call's `Connected`.
+    ///
+    /// A data frame is passed to [`send_reliable_frame`](Self::send_reliable_frame) with the default transfer.
     pub fn send_frame(&mut self, now: Now, frame: impl Into<OutgoingFrame>) -> Result<u64, SealError> {
+        let frame = frame.into();
+        if frame.frame.track == Track::Data {
+            return self.send_reliable_frame(now, TransferId::DEFAULT, frame);
+        }
         self.detect_suspension(now.instant);
         self.check_sending()?;
-        let frame = frame.into();
         let track = frame.frame.track;
         let payload_length = frame.get_content_length();
         if track != Track::Video {
@@ -233,10 +225,6 @@ impl CallNode {
         let counter = self.session.seal_frame(now, frame)?;
         let sealed_length = self.session.get_last_sealed_length();
         self.sender.encoder_rate.record_frame(now.instant, sealed_length.saturating_sub(payload_length));
-        if self.has_blocking_input {
-            let is_link_full = self.get_link_backlog(now.instant) > FULL_LINK_BACKLOG;
-            self.sender.window.record_frame(now.instant, counter, track, sealed_length, is_link_full);
-        }
         self.sender.record_frame(now.instant, track, payload_length, &mut self.session);
         Ok(counter)
     }
@@ -250,6 +238,16 @@ impl CallNode {
         for frame in frames.extract_if(.., |frame| frame.frame.track != Track::Video) {
             self.send_frame(now, frame)?;
         }
+        self.select_rendition(now, frames)?.map_or(Ok(()), |frame| self.send_frame(now, frame).map(drop))
+    }
+
+    /// Returns the one of a picture's video `frames` that [`send_renditions`](Self::send_renditions) would send.
+    pub fn select_rendition(
+        &mut self,
+        now: Now,
+        frames: Vec<OutgoingFrame>,
+    ) -> Result<Option<OutgoingFrame>, SealError> {
+        self.check_sending()?;
         let (path_rate, has_picture) = (self.sender.get_path_rate(), !frames.is_empty());
         let frame = self.sender.renditions.select_frame(now.instant, frames, path_rate)?;
         if self.sender.renditions.take_keyframe_request() {
@@ -258,7 +256,7 @@ impl CallNode {
         if has_picture && frame.is_none() {
             self.dropped_picture_count += 1;
         }
-        frame.map_or(Ok(()), |frame| self.send_frame(now, frame).map(drop))
+        Ok(frame)
     }
 
     /// Returns the counter `rendition_frame_dropped`.
@@ -273,32 +271,11 @@ impl CallNode {
     }
 
     /// Returns how long the link to the relay needs for the frames that it has not sent, or zero without a relay.
-    /// For a blocking input it exceeds 0.5 s while too many frames are unconfirmed.
+    ///
+    /// It does not depend on the other party. Live input that waited for that party would be sealed as fresh (P4).
     pub fn get_backlog(&self, now: Instant) -> Duration {
-        let is_blocked = self.session.is_connected() && self.sender.window.is_blocking(now);
-        self.get_link_backlog(now).max(if is_blocked { FULL_WINDOW_BACKLOG } else { Duration::ZERO })
-    }
-
-    /// Returns the backlog by which the input waits. A blocking input also waits while the call [recovers](Self::is_recovering).
-    pub fn get_input_backlog(&self, now: Instant) -> Duration {
-        if self.has_blocking_input && self.is_recovering(now) { Duration::MAX } else { self.get_backlog(now) }
-    }
-
-    fn get_link_backlog(&self, now: Instant) -> Duration {
         let link = self.paths.get_current().map(|path| path.link).filter(|_| self.session.is_connected());
         self.sender.get_backlog(now, link, &self.connection)
-    }
-
-    /// Returns whether a frame would be lost now, in a call that may still recover. That lasts for at most 15 s.
-    pub fn is_recovering(&self, now: Instant) -> bool {
-        self.is_interrupted(now) && self.interrupted_since.is_none_or(|time| now < time + INTERRUPTION_TIMEOUT)
-    }
-
-    fn is_interrupted(&self, now: Instant) -> bool {
-        let can_deliver = self.is_peer_heard(now)
-            && self.sender.is_link_answered(now, RECONNECTING_TIMEOUT, &self.connection)
-            && !self.session.is_changing_session(now);
-        self.session.is_connected() && !can_deliver
     }
 
     fn is_peer_heard(&self, now: Instant) -> bool {
@@ -321,6 +298,7 @@ impl CallNode {
     pub fn hang_up(&mut self, now: Now) {
         self.detect_suspension(now.instant);
         self.sender.finish_bundle(now.instant, &mut self.session);
+        self.update_read_count(now.instant);
         self.session.hang_up(now);
         self.process_session_output(now);
     }
@@ -340,6 +318,7 @@ impl CallNode {
     /// Ends the node for `reason` and closes its links, without delivering queued frames or repairs.
     pub fn abort(&mut self, reason: CallEnd) {
         self.abort_call();
+        self.report_progress(false);
         self.set_state(CallState::Ended(reason));
         self.phase = Phase::Ended;
         self.connection.close();
@@ -383,6 +362,7 @@ impl CallNode {
     /// Returns the next event.
     pub fn poll_event(&mut self) -> Option<CallEvent> {
         let event = self.events.pop_front()?;
+        self.transfers.polled_frame_count += u64::from(event.get_frame().is_some());
         if let Role::Listener(listener) = &mut self.role {
             listener.record_polled_event(&event);
         }
@@ -417,9 +397,6 @@ impl CallNode {
         }
         if is_restore {
             self.session.record_suspension(now);
-        }
-        if is_suspension {
-            self.interrupted_since = None;
         }
     }
 
@@ -462,15 +439,13 @@ impl CallNode {
         if self.sender.poll_keep_alive(now.instant) {
             self.session.send_keep_alive(now);
         }
-        self.sender.exchange_receipts(now.instant, &mut self.session);
+        self.update_read_count(now.instant);
         self.session.advance(now);
         self.process_session_output(now);
         if self.next_check <= now.instant {
             self.next_check = now.instant + CHECK_INTERVAL;
             self.session.set_queue_delay(self.paths.estimate_queue_delay(&self.connection));
             self.update_state(now.instant);
-            self.interrupted_since =
-                self.is_interrupted(now.instant).then(|| self.interrupted_since.unwrap_or(now.instant));
             self.sender.update_bundle_interval(&self.connection);
             self.report_bitrate(now.instant);
             self.probe_standby(now.instant);
@@ -481,6 +456,7 @@ impl CallNode {
                 self.sender.repeat_last_bundle(now.instant, &self.connection);
             }
         }
+        self.seal_segments(now);
         self.sender.advance(now.instant, &mut self.session, &mut self.connection);
     }
 }

@@ -262,6 +262,7 @@ impl CallNode {
         self.sender.set_link(now.instant, link.or(early_link), self.last_frame, &self.connection);
         if let Some(address) = self.connection.get_address(link).filter(|address| self.relay != Some(*address)) {
             self.relay = Some(address);
+            self.session.record_path_change();
             self.events.push_back(CallEvent::RelayChanged { address });
         }
     }

@@ -10,9 +10,7 @@ use blindrelay_session::RenditionRequest;
 use blindrelay_session::message::Start;
 use blindrelay_transport::LinkId;
 
-use super::data_pacing::DataPacing;
 use super::renditions::RenditionSelector;
-use super::send_window::SendWindow;
 use super::standby_probe::Shortfall;
 use crate::bitrate::EncoderRate;
 use crate::relay_connection::RelayConnection;
@@ -43,14 +41,13 @@ const FIRST_PICTURE_DURATION: Duration = Duration::from_secs(2);
 const MAX_FIRST_REPLAY_DURATION: Duration = Duration::from_secs(2);
 /// For this long after its relay has announced a drain, a party repeats all frames since then on each new path.
 const DRAIN_REPLAY_DURATION: Duration = Duration::from_millis(1500);
+/// A segment closes a bundle of this many bytes. A bundle is confirmed as a whole, so a long one would hide the path's rate.
+const MIN_SEGMENT_BUNDLE_LENGTH: usize = 1000;
 
 pub struct MediaSender {
     pub renditions: RenditionSelector,
     pub encoder_rate: EncoderRate,
-    /// It has frames only if the input is blocking.
-    pub window: SendWindow,
     outgoing: Outgoing,
-    data_pacing: DataPacing,
     /// The media bytes per second that both links carry, once the relay has reported on the other party's.
     path_rate: Option<f64>,
     link: Option<LinkId>,
@@ -78,8 +75,6 @@ impl MediaSender {
             outgoing: Outgoing::new(stream, MIN_BUNDLE_INTERVAL),
             renditions: RenditionSelector::default(),
             encoder_rate: EncoderRate::default(),
-            window: SendWindow::default(),
-            data_pacing: DataPacing::default(),
             path_rate: None,
             link: None,
             base_rtt: Duration::ZERO,
@@ -94,17 +89,26 @@ impl MediaSender {
         }
     }
 
-    /// Notes that `session` has sealed a frame of `payload_length` bytes.
+    /// Notes that `session` has sealed a live frame of `payload_length` bytes.
     pub fn record_frame(&mut self, now: Instant, track: Track, payload_length: usize, session: &mut CallSession) {
         self.outgoing.record_frame(track, payload_length);
-        self.data_pacing.record_frame(now, track, payload_length);
-        self.outgoing.fanout.set_adaptive_source(self.data_pacing.is_mostly_data());
-        self.window.update_mode(self.data_pacing.is_mostly_data());
+        self.outgoing.fanout.set_adaptive_source(false);
         if track == Track::Video {
             self.next_keep_alive.get_or_insert(now + KEEP_ALIVE_INTERVAL / 2);
         }
         let is_due = track == Track::Audio && self.outgoing.get_bundle_time() <= Some(now + AUDIO_MARGIN);
-        if is_due || session.is_bundle_full() || self.window.is_bundle_full(now, self.outgoing.get_open_length()) {
+        if is_due || session.is_bundle_full() {
+            self.finish_bundle(now, session);
+        }
+    }
+
+    /// Notes that `session` has sealed a segment of reliable frames with `length` bytes.
+    pub fn record_segment(&mut self, now: Instant, length: usize, session: &mut CallSession) {
+        self.renditions.record_other_frame(now, length);
+        self.encoder_rate.record_frame(now, session.get_last_sealed_length().saturating_sub(length));
+        self.outgoing.record_frame(Track::Data, length);
+        self.outgoing.fanout.set_adaptive_source(!session.has_live_media(now));
+        if session.is_bundle_full() || self.outgoing.get_open_length() >= MIN_SEGMENT_BUNDLE_LENGTH {
             self.finish_bundle(now, session);
         }
     }
@@ -192,9 +196,7 @@ impl MediaSender {
             };
             let drain_age = self.get_recent_drain_time(now).map(|time| now - time + REPLAY_MARGIN + added_margin);
             let age = age.max(drain_age.unwrap_or_default());
-            let data_age = self.data_pacing.get_replay_duration(now).max(self.window.get_replay_duration(now));
-            self.data_pacing.start_repair(now);
-            let start = Start::Recent(age.max(data_age).as_millis() as u16);
+            let start = Start::Recent(age.as_millis() as u16);
             // If a party's own link is the bottleneck, video on the new path would overflow it and delay the audio.
             let is_narrow = self.is_too_narrow(link, connection) || self.get_shortfall().is_some();
             self.start_time.get_or_insert(now);
@@ -202,7 +204,7 @@ impl MediaSender {
                 self.outgoing.fanout.subscribe_with_probing(
                     now,
                     link,
-                    Start::Recent(MIN_BUNDLE_INTERVAL.max(data_age).as_millis() as u16),
+                    Start::Recent(MIN_BUNDLE_INTERVAL.as_millis() as u16),
                 );
             } else {
                 self.outgoing.fanout.subscribe(now, link, start);
@@ -269,28 +271,20 @@ impl MediaSender {
     }
 
     pub fn get_backlog(&self, now: Instant, link: Option<LinkId>, connection: &RelayConnection) -> Duration {
-        let backlog = self.outgoing.get_backlog(now, link, connection);
-        let scale_backlog = |link| {
-            let queued_part = self.outgoing.fanout.get_backlog(now, link, 0, &connection.endpoint)?;
-            Some(self.data_pacing.scale_backlog(now, backlog, queued_part, &connection.endpoint.get_status(link)?))
-        };
-        link.filter(|_| self.data_pacing.has_data(now)).and_then(scale_backlog).unwrap_or(backlog)
+        self.outgoing.get_backlog(now, link, connection)
     }
 
-    /// Returns whether there is a link whose relay has reported the arrival of packets within `timeout`.
-    pub fn is_link_answered(&self, now: Instant, timeout: Duration, connection: &RelayConnection) -> bool {
+    /// Returns how long the link needs for all frames that it has not sent.
+    pub fn get_unsent_duration(&self, now: Instant, connection: &RelayConnection) -> Duration {
+        let open_length = self.outgoing.get_open_length();
+        let get_backlog = |link| self.outgoing.fanout.get_backlog(now, link, open_length, &connection.endpoint);
+        self.link.and_then(get_backlog).unwrap_or_default()
+    }
+
+    /// Returns whether the link's relay has not reported the arrival of packets for `timeout`.
+    pub fn is_link_silent(&self, now: Instant, timeout: Duration, connection: &RelayConnection) -> bool {
         let status = self.link.and_then(|link| connection.endpoint.get_status(link));
-        self.has_link() && status.and_then(|status| status.unanswered_since).is_none_or(|time| now < time + timeout)
-    }
-
-    /// Applies the other party's newest receipt to the window, and requests the next if that is due.
-    pub fn exchange_receipts(&mut self, now: Instant, session: &mut CallSession) {
-        if let Some(progress) = session.get_peer_progress() {
-            self.window.handle_progress(now, progress);
-        }
-        if self.window.poll_request(now) {
-            session.request_receipt(now);
-        }
+        status.and_then(|status| status.unanswered_since).is_some_and(|time| now >= time + timeout)
     }
 
     pub fn get_path_rate(&self) -> Option<f64> {
@@ -326,20 +320,11 @@ impl MediaSender {
         if self.outgoing.get_bundle_time().is_some_and(|bundle_time| bundle_time <= now) {
             self.finish_bundle(now, session);
         }
-        if self.data_pacing.has_data(now)
-            && let Some(status) = self.link.and_then(|link| connection.endpoint.get_status(link))
-        {
-            self.data_pacing.record_status(now, &status, self.outgoing.get_backlog(now, self.link, connection));
-        }
         self.outgoing.fanout.skip_late_bundles(now, MAX_CALL_BACKLOG, &mut connection.endpoint);
         self.outgoing.fanout.advance(now, &mut connection.endpoint);
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        find_earliest([
-            self.outgoing.get_bundle_time(),
-            self.outgoing.fanout.poll_timeout(),
-            self.window.get_request_time(),
-        ])
+        find_earliest([self.outgoing.get_bundle_time(), self.outgoing.fanout.poll_timeout()])
     }
 }

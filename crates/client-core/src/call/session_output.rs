@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindrelay_e2ee as e2ee;
+use blindrelay_e2ee::{self as e2ee, TransferId};
 use blindrelay_proto::{Instant, Now, Track};
 use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::Message;
@@ -81,6 +81,15 @@ impl CallNode {
                 self.has_gap = true;
                 CallEvent::Gap { frame_count }
             }
+            e2ee::CallEvent::ReliableFrame { transfer: TransferId::DEFAULT, frame } => CallEvent::Frame(frame),
+            e2ee::CallEvent::ReliableFrame { transfer, frame } => CallEvent::TransferFrame { transfer, frame },
+            e2ee::CallEvent::SegmentReceived => {
+                self.last_frame = now.instant;
+                return self.paths.loss_monitor.record_frame();
+            }
+            e2ee::CallEvent::SegmentsLost { segment_count } => {
+                return self.paths.loss_monitor.record_gap(now.instant, segment_count);
+            }
             e2ee::CallEvent::FrameRefused => {
                 self.last_frame = now.instant;
                 self.paths.loss_monitor.record_frame();
@@ -145,6 +154,9 @@ impl CallNode {
         self.call_state = None;
         self.last_keyframe_request = None;
         self.sender = MediaSender::new(self.connection.stream());
+        if matches!(self.role, Role::Listener(_)) {
+            self.reset_progress();
+        }
         let Role::Listener(listener) = &mut self.role else { return self.abort(CallEnd::Session(reason)) };
         listener.call = None;
         self.paths.reset_selection(&mut self.connection);

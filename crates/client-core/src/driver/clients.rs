@@ -100,7 +100,9 @@ impl Driven for CallNode {
     }
 
     fn get_send_backlog(&self, now: Now) -> Duration {
-        self.get_input_backlog(now.instant)
+        // Pending reliable frames delay a shutdown, but no live frame.
+        let min_backlog = Duration::from_millis((self.get_transfer_progress().pending_count > 0).into());
+        self.get_backlog(now.instant).max(min_backlog)
     }
 
     fn list_link_statuses(&self) -> Vec<blindrelay_transport::LinkStatus> {

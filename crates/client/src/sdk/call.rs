@@ -1,12 +1,14 @@
 //! One-to-one calls.
 
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::Instant;
 
-use blindrelay_e2ee::{AnswerMode, CallId, OutgoingFrame, SealError};
+use blindrelay_e2ee::{AnswerMode, CallId, OutgoingFrame, SealError, TransferId, TransferProgress};
 use blindrelay_net::Interface;
-use blindrelay_proto::{Bootstrap, Counters, Entropy, Invite, InviteId, Now, Signer, Trust};
+use blindrelay_proto::{Bootstrap, Counters, Entropy, Invite, InviteId, Now, Signer, Track, Trust};
+use tokio::sync::watch;
 
 use super::confinement::Confinement;
 use super::driver::Driver;
@@ -14,6 +16,12 @@ use super::event_queue::implement_media_event;
 use super::{Error, NetworkOptions};
 use crate::node::{CallEvent, CallNode, CallState, PolledCalls, RelayBudget};
 use crate::store::InviteEntry;
+
+/// The progress of this many calls with reliable frames is remembered.
+const MAX_PROGRESS_COUNT: usize = 4096;
+
+/// The progress of the newest calls that had reliable frames, newest first.
+type ProgressHistory = VecDeque<(Option<CallId>, TransferProgress)>;
 
 /// The settings of a [`Call`]. Start from the default and set fields.
 #[derive(Clone, Debug, Default)]
@@ -34,8 +42,8 @@ pub struct CallOptions {
     /// The longest audio payload that the encoder produces, 160 bytes by default. Every audio frame is padded to it.
     /// A longer frame doubles it for the rest of the call, which relays can see.
     pub max_audio_length: Option<usize>,
-    /// Whether sending waits, for up to 15 s, while the call is interrupted. It suits input that is not live, such as a
-    /// file. By default the frames of that time are lost, or fail with [`SealError::Paused`].
+    /// Whether audio and video without a capture time are [reliable](Call::send_reliable_frame) too, as data always is.
+    /// It suits a recording. Live input would be delivered late after an interruption, however old it is by then.
     pub waits_for_recovery: bool,
 }
 
@@ -56,7 +64,16 @@ impl From<&NetworkOptions> for CallOptions {
 pub struct Call {
     driver: Arc<Driver<CallNode>>,
     polled_calls: Mutex<PolledCalls>,
-    dropped_picture_count: Arc<AtomicU64>,
+    /// How many frames `next_event` has returned.
+    read_count: Arc<AtomicU64>,
+    shared: Arc<SharedState>,
+}
+
+/// What a [`Call`] shares with its handles.
+struct SharedState {
+    waits_for_recovery: bool,
+    dropped_picture_count: AtomicU64,
+    progress: watch::Receiver<ProgressHistory>,
 }
 
 impl Call {
@@ -101,6 +118,8 @@ impl Call {
         create_node: impl FnOnce(Now, Entropy) -> CallNode,
     ) -> Result<Self, Error> {
         let interface = options.interface.as_deref().map(Interface::find).transpose()?;
+        let (progress_sender, progress) = watch::channel(ProgressHistory::new());
+        let read_count = Arc::<AtomicU64>::default();
         let create_party = |now: Now, entropy| {
             let mut node = create_node(now, entropy);
             let mut budget = options.relay_budget.clone();
@@ -109,7 +128,15 @@ impl Call {
                 budget.ignore_names();
             }
             node.set_relay_budget(budget);
-            node.set_blocking_input(options.waits_for_recovery);
+            let read_count = read_count.clone();
+            node.set_read_counter(Box::new(move || read_count.load(Ordering::Relaxed)));
+            node.set_transfer_observer(Box::new(move |call, progress| {
+                progress_sender.send_modify(|history| {
+                    history.pop_front_if(|(newest_call, _)| *newest_call == call);
+                    history.push_front((call, progress));
+                    history.truncate(MAX_PROGRESS_COUNT);
+                });
+            }));
             if let Some(payload_length) = options.max_audio_length {
                 node.session_mut().set_max_audio_length(payload_length);
             }
@@ -117,7 +144,12 @@ impl Call {
             node
         };
         let driver = Driver::spawn_client(&options.network, interface.as_ref(), bootstrap, create_party)?;
-        Ok(Self { driver: Arc::new(driver), polled_calls: Mutex::default(), dropped_picture_count: Arc::default() })
+        let shared = SharedState {
+            waits_for_recovery: options.waits_for_recovery,
+            dropped_picture_count: AtomicU64::new(0),
+            progress,
+        };
+        Ok(Self { driver: Arc::new(driver), polled_calls: Mutex::default(), read_count, shared: Arc::new(shared) })
     }
 
     /// Returns the handle of the `call` of a [`CallEvent::Incoming`].
@@ -126,11 +158,7 @@ impl Call {
     }
 
     fn create_handle(&self, call: Option<CallId>) -> CallHandle {
-        CallHandle {
-            driver: Arc::downgrade(&self.driver),
-            call,
-            dropped_picture_count: self.dropped_picture_count.clone(),
-        }
+        CallHandle { driver: Arc::downgrade(&self.driver), call, shared: self.shared.clone() }
     }
 
     fn lock_polled_calls(&self) -> MutexGuard<'_, PolledCalls> {
@@ -154,7 +182,7 @@ impl Call {
     }
 
     /// Encrypts `frame`, queues it for the other party, and returns its counter. It first waits while the link
-    /// to the relay is more than 0.5 s behind.
+    /// to the relay is more than 0.5 s behind. A data frame is a [reliable](Self::send_reliable_frame) one of the default transfer.
     ///
     /// It fails with [`SealError::Paused`] without a connected call, and until a reporter has read that call's `Connected`.
     pub async fn send_frame(&self, frame: impl Into<OutgoingFrame>) -> Result<u64, Error> {
@@ -163,6 +191,7 @@ impl Call {
 
     /// Like [`send_frame`](Self::send_frame), for a source that cannot be slowed. A frame that is not encrypted within
     /// 0.3 s of `capture_time` is dropped with [`Error::Late`], so the delay stays bounded on a slow link.
+    /// A data frame is never dropped, and may wait.
     pub async fn send_live_frame(&self, frame: impl Into<OutgoingFrame>, capture_time: Instant) -> Result<u64, Error> {
         self.get_connected_handle().send_live_frame(frame, capture_time).await
     }
@@ -178,6 +207,30 @@ impl Call {
         self.get_connected_handle().send_renditions(frames, capture_time).await
     }
 
+    /// Queues `frame`, of any track, and returns its index among the call's reliable frames. The other party gets the frames
+    /// of `transfer` once and in order, through outages and failovers, for as long as the call lasts.
+    ///
+    /// It waits while the path or the other application is behind, and fails with [`Error::Undelivered`] if no receipt
+    /// comes for 20 s meanwhile. Call [`wait_for_receipts`](Self::wait_for_receipts) before a hang-up.
+    pub async fn send_reliable_frame(
+        &self,
+        transfer: TransferId,
+        frame: impl Into<OutgoingFrame>,
+    ) -> Result<u64, Error> {
+        self.get_connected_handle().send_reliable_frame(transfer, frame).await
+    }
+
+    /// Waits until the other application has read every reliable frame of the call. It fails with [`Error::Undelivered`]
+    /// if the call ends before that, or no receipt comes for 20 s. It also works after the end.
+    pub async fn wait_for_receipts(&self) -> Result<(), Error> {
+        self.get_connected_handle().wait_for_receipts().await
+    }
+
+    /// Returns what has become of the reliable frames of the call, also after its end.
+    pub fn get_transfer_progress(&self) -> TransferProgress {
+        self.get_connected_handle().get_transfer_progress()
+    }
+
     /// Asks the other party for a keyframe, for example after a gap.
     pub async fn request_keyframe(&self) -> Result<(), Error> {
         self.get_connected_handle().request_keyframe().await
@@ -191,11 +244,12 @@ impl Call {
 
     /// Returns the next event, or `None` after the last. It is cancel safe.
     ///
-    /// If the application falls far behind, [`CallEvent::Gap`] replaces new frames, which the other party
-    /// reports as [`CallEvent::Unconfirmed`].
+    /// If the application falls far behind, [`CallEvent::Gap`] replaces new live frames, which the other party
+    /// reports as [`CallEvent::Unconfirmed`]. Reliable frames wait, and are confirmed when this returns them.
     pub async fn next_event(&self) -> Option<CallEvent> {
         let event = self.driver.next_event().await?;
         self.lock_polled_calls().record_event(&event);
+        self.read_count.fetch_add(event.get_frame().is_some().into(), Ordering::Relaxed);
         Some(event)
     }
 
@@ -213,7 +267,7 @@ impl Call {
     /// Returns how many pictures [`send_renditions`](Self::send_renditions) has left out because they lacked the rendition
     /// that was being sent, also after the end.
     pub fn get_dropped_picture_count(&self) -> u64 {
-        self.dropped_picture_count.load(Ordering::Relaxed)
+        self.shared.dropped_picture_count.load(Ordering::Relaxed)
     }
 
     /// Hangs up and stops listening. Takes at most 3 s.
@@ -236,7 +290,7 @@ pub struct CallHandle {
     driver: Weak<Driver<CallNode>>,
     /// `None` for the only call of a source.
     call: Option<CallId>,
-    dropped_picture_count: Arc<AtomicU64>,
+    shared: Arc<SharedState>,
 }
 
 impl CallHandle {
@@ -257,28 +311,107 @@ impl CallHandle {
 
     /// See [`Call::send_frame`].
     pub async fn send_frame(&self, frame: impl Into<OutgoingFrame>) -> Result<u64, Error> {
-        let frame = frame.into();
-        self.run_send_command(None, move |node, now| node.send_frame(now, frame)).await
+        self.dispatch_frame(frame.into(), None).await
     }
 
     /// See [`Call::send_live_frame`].
     pub async fn send_live_frame(&self, frame: impl Into<OutgoingFrame>, capture_time: Instant) -> Result<u64, Error> {
-        let frame = frame.into();
-        self.run_send_command(Some(capture_time), move |node, now| node.send_frame(now, frame)).await
+        self.dispatch_frame(frame.into(), Some(capture_time)).await
+    }
+
+    fn is_reliable(&self, track: Track, capture_time: Option<Instant>) -> bool {
+        track == Track::Data || (self.shared.waits_for_recovery && capture_time.is_none())
+    }
+
+    async fn dispatch_frame(&self, frame: OutgoingFrame, capture_time: Option<Instant>) -> Result<u64, Error> {
+        if self.is_reliable(frame.frame.track, capture_time) {
+            return self.send_reliable_frame(TransferId::DEFAULT, frame).await;
+        }
+        self.run_send_command(capture_time, move |node, now| node.send_frame(now, frame)).await
+    }
+
+    /// See [`Call::send_reliable_frame`].
+    pub async fn send_reliable_frame(
+        &self,
+        transfer: TransferId,
+        frame: impl Into<OutgoingFrame>,
+    ) -> Result<u64, Error> {
+        let (frame, mut changes) = (frame.into(), self.shared.progress.clone());
+        loop {
+            changes.mark_unchanged();
+            let frame = frame.clone();
+            let command = self.restrict_to_call(move |node, now| node.send_reliable_frame(now, transfer, frame));
+            match self.get_driver()?.call_without_backpressure(command).await? {
+                Err(SealError::BufferFull) => {}
+                result => return Ok(result?),
+            }
+            let progress = self.get_transfer_progress();
+            if progress.has_timed_out {
+                check_delivery(progress)?;
+            }
+            changes.changed().await.map_err(|_| Error::Closed)?;
+        }
+    }
+
+    /// See [`Call::wait_for_receipts`].
+    pub async fn wait_for_receipts(&self) -> Result<(), Error> {
+        let is_decided = |history: &ProgressHistory| {
+            let progress = self.find_progress(history);
+            progress.pending_count == 0 || progress.has_timed_out
+        };
+        let progress =
+            self.shared.progress.clone().wait_for(is_decided).await.map(|history| self.find_progress(&history));
+        // If the node has exited, its last progress decides.
+        check_delivery(progress.unwrap_or_else(|_| self.get_transfer_progress()))
+    }
+
+    /// See [`Call::get_transfer_progress`].
+    pub fn get_transfer_progress(&self) -> TransferProgress {
+        self.find_progress(&self.shared.progress.borrow())
+    }
+
+    fn find_progress(&self, history: &ProgressHistory) -> TransferProgress {
+        history.iter().find(|(call, _)| *call == self.call).map(|(_, progress)| *progress).unwrap_or_default()
     }
 
     /// See [`Call::send_renditions`].
     pub async fn send_renditions(
         &self,
-        frames: Vec<OutgoingFrame>,
+        mut frames: Vec<OutgoingFrame>,
         capture_time: Option<Instant>,
     ) -> Result<(), Error> {
-        let send_picture = move |node: &mut CallNode, now| {
-            node.send_renditions(now, frames).map(|()| node.get_dropped_picture_count())
+        let is_queued = |frame: &mut OutgoingFrame| {
+            frame.frame.track != Track::Video && self.is_reliable(frame.frame.track, capture_time)
         };
-        self.dropped_picture_count
-            .fetch_max(self.run_send_command(capture_time, send_picture).await?, Ordering::Relaxed);
+        for frame in Vec::from_iter(frames.extract_if(.., is_queued)) {
+            self.send_reliable_frame(TransferId::DEFAULT, frame).await?;
+        }
+        if frames.is_empty() {
+            return Ok(());
+        }
+        let (is_reliable, shared) = (self.is_reliable(Track::Video, capture_time), self.shared.clone());
+        let process_picture = move |node: &mut CallNode, now| {
+            let result = if is_reliable {
+                node.select_rendition(now, frames)
+            } else {
+                node.send_renditions(now, frames).map(|()| None)
+            };
+            shared.dropped_picture_count.store(node.get_dropped_picture_count(), Ordering::Relaxed);
+            result
+        };
+        if let Some(frame) = self.run_send_command(capture_time, process_picture).await? {
+            self.send_reliable_frame(TransferId::DEFAULT, frame).await?;
+        }
         Ok(())
+    }
+
+    /// Returns a command that runs `command` during this handle's call, and fails otherwise.
+    fn restrict_to_call<R, F: FnOnce(&mut CallNode, Now) -> Result<R, SealError>>(
+        &self,
+        command: F,
+    ) -> impl FnOnce(&mut CallNode, Now) -> Result<R, SealError> + use<R, F> {
+        let call = self.call;
+        move |node, now| if node.get_call() == call { command(node, now) } else { Err(SealError::Paused) }
     }
 
     fn get_driver(&self) -> Result<Arc<Driver<CallNode>>, Error> {
@@ -290,10 +423,7 @@ impl CallHandle {
         capture_time: Option<Instant>,
         command: impl FnOnce(&mut CallNode, Now) -> Result<R, SealError> + Send + 'static,
     ) -> Result<R, Error> {
-        let call = self.call;
-        let run_in_call = move |node: &mut CallNode, now| {
-            if node.get_call() == call { command(node, now) } else { Err(SealError::Paused) }
-        };
+        let run_in_call = self.restrict_to_call(command);
         let driver = self.get_driver()?;
         Ok(match capture_time {
             Some(capture_time) => driver.call_for_live_frame(capture_time, run_in_call).await??,
@@ -312,8 +442,16 @@ impl CallHandle {
     }
 }
 
+/// Fails unless `progress` shows that every frame is confirmed.
+fn check_delivery(progress: TransferProgress) -> Result<(), Error> {
+    match progress.undelivered_count + progress.pending_count {
+        0 => Ok(()),
+        frame_count => Err(Error::Undelivered { frame_count }),
+    }
+}
+
 fn apply_invites(node: &mut CallNode, invites: impl IntoIterator<Item = InviteEntry>) {
     node.set_invites(invites.into_iter().map(|invite| (invite.id, invite.psk, invite.expiry)).collect());
 }
 
-implement_media_event!(CallEvent, CallEvent::State(CallState::Ended(_)));
+implement_media_event!(CallEvent, CallEvent::get_frame, CallEvent::State(CallState::Ended(_)));

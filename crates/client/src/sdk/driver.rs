@@ -159,12 +159,30 @@ impl<N: Driven<Event: QueuedEvent> + Send + 'static> Driver<N> {
         &self,
         function: impl FnOnce(&mut N, Now) -> R + Send + 'static,
     ) -> Result<R, Error> {
+        self.call_directly(&self.send_requests, accepts_input, function).await
+    }
+
+    /// Like [`call_with_backpressure`](Self::call_with_backpressure), whatever the node's backlog is.
+    pub(super) async fn call_without_backpressure<R: Send + 'static>(
+        &self,
+        function: impl FnOnce(&mut N, Now) -> R + Send + 'static,
+    ) -> Result<R, Error> {
+        self.call_directly(&self.requests, |_, _| true, function).await
+    }
+
+    /// Runs `function` on the calling thread if `queue` is empty and the node `is_ready`, and otherwise through `queue`.
+    async fn call_directly<R: Send + 'static>(
+        &self,
+        queue: &mpsc::Sender<Request<N>>,
+        is_ready: fn(&N, Now) -> bool,
+        function: impl FnOnce(&mut N, Now) -> R + Send + 'static,
+    ) -> Result<R, Error> {
         let mut function = Some(function);
         let must_yield = self.send_count.fetch_add(1, Ordering::Relaxed) % YIELD_INTERVAL == YIELD_INTERVAL - 1;
         let result = self.direct_access.try_call(|node| {
-            let is_next = self.send_requests.capacity() == self.send_requests.max_capacity();
+            let is_next = queue.capacity() == queue.max_capacity();
             let is_running = !self.shared.is_stop_requested.load(Ordering::Acquire);
-            if must_yield || !is_next || !is_running || !accepts_input(node, get_now()) {
+            if must_yield || !is_next || !is_running || !is_ready(node, get_now()) {
                 return None;
             }
             let result = function.take()?(node, get_now());
@@ -172,7 +190,7 @@ impl<N: Driven<Event: QueuedEvent> + Send + 'static> Driver<N> {
             Some(result)
         });
         match function {
-            Some(function) => self.submit_request(&self.send_requests, |node, now, _| function(node, now)).await,
+            Some(function) => self.submit_request(queue, |node, now, _| function(node, now)).await,
             None => result.ok_or(Error::Closed),
         }
     }

@@ -39,13 +39,15 @@ pub trait QueuedEvent: Send + Sized + 'static {
     }
 }
 
-/// Implements [`QueuedEvent`] for an enum with the variants `Frame(ReceivedFrame)` and `Gap { frame_count }`.
-/// `$stream_end` matches the events that end a stream. Further arguments name other variants that report missing frames.
+/// Implements [`QueuedEvent`] for an enum with the variant `Gap { frame_count }`.
+/// `$get_frame` returns an event's frame, and `$stream_end` matches the events that end a stream.
+/// Further arguments name other variants that report missing frames.
 macro_rules! implement_media_event {
-    ($event:ty, $stream_end:pat $(, $other_gap:ident)*) => {
+    ($event:ty, $get_frame:expr, $stream_end:pat $(, $other_gap:ident)*) => {
         impl $crate::sdk::driver::QueuedEvent for $event {
             fn get_frame_length(&self) -> Option<usize> {
-                if let Self::Frame(received) = self { Some(received.frame.payload.len()) } else { None }
+                let get_frame: fn(&Self) -> Option<&$crate::ReceivedFrame> = $get_frame;
+                get_frame(self).map(|received| received.frame.payload.len())
             }
 
             fn get_gap_size(&self) -> Option<u64> {

@@ -44,6 +44,12 @@ pub enum Error {
     /// A live frame was dropped, because it could not be encrypted within 0.3 s of its capture. Later frames may be.
     #[error("the frame was dropped more than 0.3 s after its capture time")]
     Late,
+    /// The other party of a call has not confirmed reliable frames, and the call has ended or no receipt has come for 20 s.
+    #[error("the other party did not confirm {frame_count} reliable frames")]
+    Undelivered {
+        /// How many frames it may lack.
+        frame_count: u64,
+    },
     /// The client has ended. Its last event gives the reason.
     #[error("the client has ended")]
     Closed,

@@ -75,4 +75,9 @@ impl Viewer {
     }
 }
 
-implement_media_event!(ViewerEvent, ViewerEvent::State(ViewerState::BroadcastEnded | ViewerState::Ended(_)), VideoGap);
+implement_media_event!(
+    ViewerEvent,
+    |event| if let ViewerEvent::Frame(received) = event { Some(received) } else { None },
+    ViewerEvent::State(ViewerState::BroadcastEnded | ViewerState::Ended(_)),
+    VideoGap
+);

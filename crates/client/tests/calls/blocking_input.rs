@@ -1,4 +1,4 @@
-//! Input that can wait loses no frame to a slow path, and few to an outage.
+//! Input that can wait loses no frame to a slow path or an outage, and leaves room for live audio.
 
 use std::time::Duration;
 
@@ -11,12 +11,11 @@ const SOURCE: usize = 1;
 /// The backlog up to which the SDK accepts frames.
 const MAX_BACKLOG: Duration = Duration::from_millis(500);
 
-/// Returns a network in which a source with a blocking input has just connected.
+/// Returns a network in which a source has just connected.
 fn connect_source(link: LinkProfile, shaper: Option<Shaper>, seed: u64) -> Network {
     let mut network = Network::new(3, seed);
     network.add_caller(link);
     network.parties[SOURCE].shaper = shaper;
-    network.parties[SOURCE].node.node_mut().set_blocking_input(true);
     while !network.events[SOURCE].iter().any(|event| matches!(event, CallEvent::RelayChanged { .. })) {
         network.run_for(1);
     }
@@ -24,13 +23,11 @@ fn connect_source(link: LinkProfile, shaper: Option<Shaper>, seed: u64) -> Netwo
 }
 
 fn is_blocked(network: &Network) -> bool {
-    let node = network.parties[SOURCE].node.node();
-    node.is_recovering(network.now.instant) || node.get_backlog(network.now.instant) > MAX_BACKLOG
+    network.parties[SOURCE].node.node().get_backlog(network.now.instant) > MAX_BACKLOG
 }
 
-fn send_frame(network: &mut Network, track: Track, length: usize, index: usize) {
-    let frame = Frame { track, is_keyframe: index.is_multiple_of(50), payload: vec![0; length].into() };
-    network.parties[SOURCE].node.node_mut().send_frame(network.now, frame).unwrap();
+fn offer_frame(network: &mut Network, track: Track, length: usize, index: usize) -> bool {
+    network.offer_frame(SOURCE, Frame { track, is_keyframe: index.is_multiple_of(50), payload: vec![0; length].into() })
 }
 
 fn count_received_frames(network: &Network) -> usize {
@@ -47,12 +44,12 @@ fn transfer_file(mut network: Network, track: Track, rate_kbps: usize) -> usize 
     let frame_count = rate_kbps * 1000 / length;
     let deadline = network.now.instant + Duration::from_secs(60);
     for index in 0..frame_count {
-        while is_blocked(&network) {
+        while !offer_frame(&mut network, track, length, index) {
             assert!(network.now.instant < deadline, "frame {index} of {frame_count} was not accepted");
             network.run_for(1);
         }
-        send_frame(&mut network, track, length, index);
     }
+    network.wait_for_receipts(SOURCE, (deadline - network.now.instant).as_millis() as u64);
     network.parties[SOURCE].node.node_mut().hang_up(network.now);
     network.run_for(3000);
     frame_count - count_received_frames(&network)
@@ -73,8 +70,10 @@ fn connect_narrow_listener(rate_kbps: usize, rtt_ms: f64) -> Network {
 fn file_loses_no_frame_behind_a_shaper() {
     for (rate_kbps, bucket_length) in [(128, 3000), (300, 3000), (200, 16_000), (1000, 64_000), (2000, 64_000)] {
         for seed in 0..2 {
-            let network = connect_shaped_source(rate_kbps, bucket_length, seed);
-            assert_eq!(transfer_file(network, Track::Data, rate_kbps), 0, "{rate_kbps} kbit/s, seed {seed}");
+            for track in [Track::Data, Track::Audio] {
+                let network = connect_shaped_source(rate_kbps, bucket_length, seed);
+                assert_eq!(transfer_file(network, track, rate_kbps), 0, "{track:?}, {rate_kbps} kbit/s, seed {seed}");
+            }
         }
     }
 }
@@ -83,14 +82,15 @@ fn file_loses_no_frame_behind_a_shaper() {
 fn file_waits_for_the_narrow_link_of_the_other_party() {
     for rate_kbps in [150, 300, 1000] {
         for rtt_ms in [20.0, 200.0] {
-            let network = connect_narrow_listener(rate_kbps, rtt_ms);
-            assert_eq!(transfer_file(network, Track::Data, rate_kbps), 0, "{rate_kbps} kbit/s, {rtt_ms} ms");
+            for track in [Track::Data, Track::Audio] {
+                let network = connect_narrow_listener(rate_kbps, rtt_ms);
+                assert_eq!(transfer_file(network, track, rate_kbps), 0, "{track:?}, {rate_kbps} kbit/s, {rtt_ms} ms");
+            }
         }
     }
 }
 
 #[test]
-#[should_panic(expected = "frames were lost behind the short queue")]
 fn file_loses_no_frame_on_a_distant_link_with_a_short_queue() {
     for seed in 0..4 {
         let network = connect_source(LinkProfile { queue_ms: 60.0, ..create_link(100.0, 600.0) }, None, seed);
@@ -105,46 +105,15 @@ fn audio_file_loses_no_frame_at_300_kbps() {
 }
 
 #[test]
-#[should_panic(expected = "the audio was taken for live")]
 fn audio_file_loses_no_frame_at_100_kbps() {
     let network = connect_source(create_link(100.0, 600.0), None, 0);
-    assert_eq!(transfer_file(network, Track::Audio, 100), 0, "the audio was taken for live");
-}
-
-/// Defines one expected failure for each workload, so that no failure hides the result of another.
-macro_rules! define_audio_file_failures {
-    ($($name:ident: $connect:ident($rate_kbps:expr $(, $argument:expr)*);)*) => {$(
-        #[test]
-        #[should_panic(expected = "the audio was taken for live")]
-        fn $name() {
-            let network = $connect($rate_kbps $(, $argument)*);
-            assert_eq!(transfer_file(network, Track::Audio, $rate_kbps), 0, "the audio was taken for live");
-        }
-    )*};
-}
-
-define_audio_file_failures! {
-    audio_file_loses_no_frame_behind_a_shaper_of_128_kbps_seed_0: connect_shaped_source(128, 3000, 0);
-    audio_file_loses_no_frame_behind_a_shaper_of_128_kbps_seed_1: connect_shaped_source(128, 3000, 1);
-    audio_file_loses_no_frame_behind_a_shaper_of_300_kbps_seed_0: connect_shaped_source(300, 3000, 0);
-    audio_file_loses_no_frame_behind_a_shaper_of_300_kbps_seed_1: connect_shaped_source(300, 3000, 1);
-    audio_file_loses_no_frame_behind_a_shaper_of_200_kbps_seed_0: connect_shaped_source(200, 16_000, 0);
-    audio_file_loses_no_frame_behind_a_shaper_of_200_kbps_seed_1: connect_shaped_source(200, 16_000, 1);
-    audio_file_loses_no_frame_behind_a_shaper_of_1000_kbps_seed_0: connect_shaped_source(1000, 64_000, 0);
-    audio_file_loses_no_frame_behind_a_shaper_of_1000_kbps_seed_1: connect_shaped_source(1000, 64_000, 1);
-    audio_file_loses_no_frame_behind_a_shaper_of_2000_kbps_seed_0: connect_shaped_source(2000, 64_000, 0);
-    audio_file_loses_no_frame_behind_a_shaper_of_2000_kbps_seed_1: connect_shaped_source(2000, 64_000, 1);
-    audio_file_waits_for_a_listener_at_300_kbps_and_20_ms: connect_narrow_listener(300, 20.0);
-    audio_file_waits_for_a_listener_at_300_kbps_and_200_ms: connect_narrow_listener(300, 200.0);
-    audio_file_waits_for_a_listener_at_1000_kbps_and_20_ms: connect_narrow_listener(1000, 20.0);
-    audio_file_waits_for_a_listener_at_1000_kbps_and_200_ms: connect_narrow_listener(1000, 200.0);
+    assert_eq!(transfer_file(network, Track::Audio, 100), 0);
 }
 
 #[test]
-#[should_panic(expected = "the video was taken for live")]
 fn video_file_loses_no_frame_on_a_narrow_link() {
     let network = connect_source(create_link(1000.0, 20.0), None, 0);
-    assert_eq!(transfer_file(network, Track::Video, 1000), 0, "the video was taken for live");
+    assert_eq!(transfer_file(network, Track::Video, 1000), 0);
 }
 
 /// Offers 50 frames per second for 14 s, and drops the source's outgoing datagrams for `outage_ms`. Returns the lost frames.
@@ -159,8 +128,10 @@ fn count_outage_loss(track: Track, length: usize, outage_ms: u64, seed: u64) -> 
         if [outage.start, outage.end].contains(&time_ms) {
             network.parties[SOURCE].node.set_default(Direction::Outbound, LinkProfile { loss_percent, ..link });
         }
-        while sent_count < FRAME_COUNT && sent_count as u64 * 20 <= time_ms && !is_blocked(&network) {
-            send_frame(&mut network, track, length, sent_count);
+        while sent_count < FRAME_COUNT
+            && sent_count as u64 * 20 <= time_ms
+            && offer_frame(&mut network, track, length, sent_count)
+        {
             sent_count += 1;
         }
         network.run_for(1);
@@ -168,23 +139,13 @@ fn count_outage_loss(track: Track, length: usize, outage_ms: u64, seed: u64) -> 
     FRAME_COUNT - count_received_frames(&network)
 }
 
-fn assert_outage_loss(track: Track, length: usize, max_lost_count: usize) {
-    for seed in 0..4 {
-        let lost_count = count_outage_loss(track, length, 8000, seed);
-        assert!(lost_count <= max_lost_count, "{track:?} of {length} bytes, seed {seed}: {lost_count} were lost");
-    }
-}
-
 #[test]
 fn input_waits_while_only_the_uplink_is_down() {
-    assert_outage_loss(Track::Data, 1000, 30);
-    assert_outage_loss(Track::Data, 10, 45);
-}
-
-#[test]
-#[should_panic(expected = "Audio of 80 bytes, seed 3")]
-fn audio_that_waited_for_the_uplink_arrives() {
-    assert_outage_loss(Track::Audio, 80, 90);
+    for (track, length) in [(Track::Data, 1000), (Track::Data, 10), (Track::Audio, 80)] {
+        for seed in 0..4 {
+            assert_eq!(count_outage_loss(track, length, 8000, seed), 0, "{track:?} of {length} bytes, seed {seed}");
+        }
+    }
 }
 
 #[test]
@@ -195,29 +156,8 @@ fn data_survives_an_uplink_outage_of_a_second() {
 }
 
 #[test]
-#[should_panic(expected = "the frames that were in flight are lost")]
 fn data_survives_a_long_outage() {
     assert_eq!(count_outage_loss(Track::Data, 1000, 3000, 0), 0, "the frames that were in flight are lost");
-}
-
-/// Returns when each frame of 10 s of live input arrives.
-fn list_arrival_times(link: LinkProfile, has_video: bool, is_blocking: bool) -> Vec<u64> {
-    let mut network = connect_source(link, None, 0);
-    network.parties[SOURCE].node.node_mut().set_blocking_input(is_blocking);
-    let (mut sent_count, mut arrival_times) = (0, Vec::new());
-    for time_ms in 0..10_000 {
-        while sent_count as u64 * 20 <= time_ms && !is_blocked(&network) {
-            if has_video {
-                send_frame(&mut network, Track::Video, 1200, sent_count);
-            }
-            send_frame(&mut network, Track::Audio, 80, sent_count);
-            sent_count += 1;
-        }
-        network.run_for(1);
-        arrival_times.extend(std::iter::repeat_n(time_ms, count_received_frames(&network)));
-        network.events[LISTENER].clear();
-    }
-    arrival_times
 }
 
 #[test]
@@ -227,7 +167,8 @@ fn live_audio_that_waited_in_its_pipe_catches_up() {
     let mut sent_count = 0;
     for time_ms in 0..30_000 {
         while !(3000..6000).contains(&time_ms) && sent_count * 20 <= time_ms && !is_blocked(&network) {
-            send_frame(&mut network, Track::Audio, 80, sent_count);
+            let frame = Frame { track: Track::Audio, is_keyframe: false, payload: vec![0; 80].into() };
+            network.parties[SOURCE].node.node_mut().send_frame(network.now, frame).unwrap();
             sent_count += 1;
         }
         network.run_for(1);
@@ -235,30 +176,19 @@ fn live_audio_that_waited_in_its_pipe_catches_up() {
     assert!(sent_count >= 1475, "{} ms of audio are waiting", 30_000 - sent_count * 20);
 }
 
-#[test]
-fn live_media_of_a_blocking_input_keeps_its_timing() {
-    for (bandwidth_kbps, rtt_ms, loss_percent) in [(0.0, 600.0, 0.0), (1000.0, 300.0, 20.0), (120.0, 100.0, 5.0)] {
-        for has_video in [false, true] {
-            let link = LinkProfile { loss_percent, ..create_link(bandwidth_kbps, rtt_ms) };
-            let [expected, actual] = [false, true].map(|is_blocking| list_arrival_times(link, has_video, is_blocking));
-            assert!(expected.len() > 250 && actual == expected, "{bandwidth_kbps} kbit/s, video: {has_video}");
-        }
-    }
-}
-
 /// What a listener got of live audio with data.
 #[derive(Debug)]
 struct Delivery {
     lost_audio_count: usize,
     lost_data_count: usize,
-    max_delay_ms: usize,
+    max_audio_delay_ms: usize,
 }
 
 /// Offers 1,000 audio frames in 20 s, and `data_length` bytes of data after every `data_interval` of them.
 fn send_audio_with_data(mut network: Network, data_length: usize, data_interval: usize) -> Delivery {
     const FRAME_COUNT: usize = 1000;
     let mut delivery =
-        Delivery { lost_audio_count: FRAME_COUNT, lost_data_count: FRAME_COUNT / data_interval, max_delay_ms: 0 };
+        Delivery { lost_audio_count: FRAME_COUNT, lost_data_count: FRAME_COUNT / data_interval, max_audio_delay_ms: 0 };
     let mut sent_count = 0;
     for time_ms in 0..40_000 {
         while sent_count < FRAME_COUNT && sent_count * 20 <= time_ms && !is_blocked(&network) {
@@ -277,10 +207,12 @@ fn send_audio_with_data(mut network: Network, data_length: usize, data_interval:
         for event in network.events[LISTENER].drain(..) {
             let CallEvent::Frame(received) = event else { continue };
             let capture_ms = usize::from_le_bytes(*received.frame.payload.first_chunk().unwrap());
-            delivery.max_delay_ms = delivery.max_delay_ms.max(time_ms - capture_ms);
             match received.frame.track {
                 Track::Data => delivery.lost_data_count -= 1,
-                _ => delivery.lost_audio_count -= 1,
+                _ => {
+                    delivery.lost_audio_count -= 1;
+                    delivery.max_audio_delay_ms = delivery.max_audio_delay_ms.max(time_ms - capture_ms);
+                }
             }
         }
     }
@@ -309,7 +241,6 @@ fn relay_skips_late_audio_and_keeps_the_data_between() {
 }
 
 #[test]
-#[should_panic(expected = "frequent data was lost")]
 fn frequent_data_beside_audio_survives_a_narrow_link() {
     for delivery in list_deliveries(128, 300, 5) {
         assert_eq!(delivery.lost_data_count, 0, "frequent data was lost");
@@ -317,15 +248,13 @@ fn frequent_data_beside_audio_survives_a_narrow_link() {
 }
 
 #[test]
-#[should_panic(expected = "the audio waited behind data")]
 fn live_audio_does_not_wait_behind_data_that_outweighs_it() {
     for delivery in list_deliveries(152, 500, 5) {
-        assert!(delivery.max_delay_ms <= 3000, "the audio waited behind data: {delivery:?}");
+        assert!(delivery.max_audio_delay_ms <= 3000, "the audio waited behind data: {delivery:?}");
     }
 }
 
 #[test]
-#[should_panic(expected = "audio was skipped behind a data burst")]
 fn audio_survives_data_bursts_that_the_link_can_carry() {
     for delivery in list_deliveries(152, 6000, 150) {
         assert_eq!(delivery.lost_audio_count, 0, "audio was skipped behind a data burst");

@@ -10,4 +10,5 @@ mod paths;
 mod relay_limit;
 mod stalls;
 mod totals;
+mod transfers;
 mod zones;

@@ -4,9 +4,9 @@ use std::collections::{BTreeSet, VecDeque};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
-use blindrelay_client::PublisherConfig;
 use blindrelay_client::node::{CallEvent, CallNode, PublisherNode};
 use blindrelay_client::store::{OrganizationKey, create_invite};
+use blindrelay_client::{OutgoingFrame, PublisherConfig, SealError, TransferId};
 use blindrelay_net::{Direction, Impaired, LinkProfile};
 use blindrelay_proto::{
     Contact, Entropy, Identity, Invite, Manifest, Node, Now, Outbox, RelayEntry, Role, Signer, StreamId, Trust,
@@ -267,6 +267,24 @@ impl Network {
         let node = PublisherNode::new(config, self.now, self.entropy.fork());
         let address = SocketAddr::from(([127, 0, 3, self.publishers.len() as u8], 1));
         self.publishers.push(Host::new(node, address, LinkProfile::default(), &mut self.entropy));
+    }
+
+    /// Offers `frame` to the default transfer of the party `index`, and returns whether its buffer had room.
+    pub fn offer_frame(&mut self, index: usize, frame: impl Into<OutgoingFrame>) -> bool {
+        match self.parties[index].node.node_mut().send_reliable_frame(self.now, TransferId::DEFAULT, frame) {
+            Err(SealError::BufferFull) => false,
+            result => result.map(|_| true).unwrap(),
+        }
+    }
+
+    /// Runs until the party `index` has no pending reliable frame, which must take at most `timeout_ms`.
+    #[track_caller]
+    pub fn wait_for_receipts(&mut self, index: usize, timeout_ms: u64) {
+        let deadline = self.now.instant + Duration::from_millis(timeout_ms);
+        while let count @ 1.. = self.parties[index].node.node().get_transfer_progress().pending_count {
+            assert!(self.now.instant < deadline, "{count} frames are pending after {timeout_ms} ms");
+            self.run_for(1);
+        }
     }
 
     pub fn run_for(&mut self, duration_ms: u64) {

@@ -23,12 +23,10 @@ fn count_delivered_frames(seed: u64, max_stall_ms: u64) -> (usize, usize) {
     let mut sent_count = 0;
     let mut run_for = |network: &mut Network, duration_ms| {
         for _ in 0..duration_ms {
-            let (now, host) = (network.now, &mut network.parties[source]);
-            while !host.is_suspended
+            while !network.parties[source].is_suspended
                 && sent_count < FRAME_COUNT
-                && host.node.node().get_backlog(now.instant) <= MAX_BACKLOG
+                && network.offer_frame(source, &frame)
             {
-                host.node.node_mut().send_frame(now, frame.clone()).unwrap();
                 sent_count += 1;
             }
             network.run_for(1);
@@ -58,8 +56,7 @@ fn short_stalls_cost_an_unpaced_source_no_frame() {
 #[test]
 fn links_repair_the_overflow_that_follows_a_long_stall() {
     for seed in 0..60 {
-        let (accepted_count, stale_count) = count_delivered_frames(seed, 400);
-        assert_eq!(accepted_count + stale_count, FRAME_COUNT, "seed {seed}");
+        assert_eq!(count_delivered_frames(seed, 400).0, FRAME_COUNT, "seed {seed}");
     }
 }
 
@@ -103,7 +100,6 @@ fn unpaced_source_loses_no_frame_on_a_narrow_or_distant_link() {
 }
 
 #[test]
-#[should_panic(expected = "frames were lost behind the short queue")]
 fn unpaced_source_loses_no_frame_on_a_distant_link_with_a_short_queue() {
     for bandwidth_kbps in [300.0, 500.0, 1000.0] {
         let link = LinkProfile { bandwidth_kbps, rtt_ms: 600.0, queue_ms: 60.0, ..Default::default() };
@@ -120,12 +116,11 @@ fn count_transferred_frames(link: LinkProfile, seed: u64, frame_count: usize) ->
     }
     let frame = Frame { track: Track::Data, is_keyframe: false, payload: vec![0; 4000].into() };
     for _ in 0..frame_count {
-        while network.parties[source].node.node().get_backlog(network.now.instant) > MAX_BACKLOG {
+        while !network.offer_frame(source, &frame) {
             network.run_for(1);
         }
-        network.parties[source].node.node_mut().send_frame(network.now, &frame).unwrap();
     }
-    network.run_for(3000);
+    network.wait_for_receipts(source, 20_000);
     network.events[LISTENER].iter().filter(|event| matches!(event, CallEvent::Frame(_))).count()
 }
 
@@ -137,10 +132,9 @@ fn padding_counts_in_the_backlog() {
     let mut frame = OutgoingFrame::from(Frame { track: Track::Data, is_keyframe: false, payload: vec![0; 20].into() });
     frame.padded_length = 2000;
     for _ in 0..200 {
-        while network.parties[source].node.node().get_backlog(network.now.instant) > MAX_BACKLOG {
+        while !network.offer_frame(source, frame.clone()) {
             network.run_for(1);
         }
-        network.parties[source].node.node_mut().send_frame(network.now, frame.clone()).unwrap();
     }
     network.run_for(3000);
     assert_eq!(network.events[LISTENER].iter().filter(|event| matches!(event, CallEvent::Frame(_))).count(), 200);

@@ -225,11 +225,9 @@ fn assert_no_loss_in_pause(mut call: Call, pause_ms: u64) {
     assert_eq!(call.get_totals(CALLER).lost_count, 0, "fresh data frames were skipped");
 }
 
-/// The listener cannot tell a pause of its whole machine from a restore, after which it would output its original's
-/// frames again.
+/// The listener takes the pause for a restore and skips the segments of that time, so they are sealed again.
 #[test]
-#[should_panic(expected = "fresh data frames were skipped")]
-fn paused_listener_accepts_the_data_frames_that_are_still_fresh() {
+fn paused_listener_gets_every_data_frame() {
     assert_no_loss_in_pause(Call::connect(0, LinkProfile::default()), 1100);
 }
 

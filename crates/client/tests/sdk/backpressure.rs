@@ -85,7 +85,7 @@ async fn live_frames_at_twice_the_link_rate_are_dropped_instead_of_delayed() {
         for index in 0..LIVE_FRAME_COUNT {
             tokio::time::sleep_until(get_capture_time(index).into()).await;
             let payload = index.to_le_bytes().repeat(FRAME_LENGTH / 4).into();
-            let frame = Frame { track: Track::Data, is_keyframe: false, payload };
+            let frame = Frame { track: Track::Audio, is_keyframe: false, payload };
             match source.send_live_frame(frame, get_capture_time(index)).await {
                 Err(Error::Late) => late_count += 1,
                 result => drop(result.unwrap()),

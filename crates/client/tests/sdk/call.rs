@@ -200,3 +200,35 @@ async fn frames_that_a_slow_reader_loses_are_unconfirmed() {
     assert!(missing_count >= 100);
     assert_eq!(unconfirmed_count, missing_count);
 }
+
+#[tokio::test]
+async fn receipts_follow_the_reader_and_fail_when_it_hangs_up() {
+    use blindrelay_client::{Error, TransferId};
+
+    let cluster = Cluster::start();
+    let (reporter, invite, entry) = start_reporter(&cluster);
+    reporter.set_invites([entry]).await.unwrap();
+    let source = Call::dial(invite, &get_lossy_options()).unwrap();
+    tokio::join!(wait_for_safety_code(&source), wait_for_safety_code(&reporter));
+    let send_frames = async {
+        for index in 0..300 {
+            source.send_reliable_frame(TransferId(7), build_frame(index)).await.unwrap();
+        }
+        source.wait_for_receipts().await.unwrap();
+    };
+    let read_frames = async {
+        for index in 0..300 {
+            let frame = wait_for_event!(reporter, CallEvent::TransferFrame { transfer: TransferId(7), frame } => frame);
+            assert!(source.get_transfer_progress().confirmed_count <= index + 1);
+            assert_eq!(verify_frame(&frame.frame), index);
+        }
+    };
+    tokio::join!(send_frames, read_frames);
+    assert_eq!(source.get_transfer_progress().confirmed_count, 300);
+
+    source.send_reliable_frame(TransferId(7), build_frame(300)).await.unwrap();
+    let (result, ()) = tokio::join!(source.wait_for_receipts(), reporter.close());
+    assert!(matches!(result, Err(Error::Undelivered { frame_count: 1 })), "{result:?}");
+    source.close().await;
+    assert!(matches!(source.wait_for_receipts().await, Err(Error::Undelivered { frame_count: 1 })));
+}

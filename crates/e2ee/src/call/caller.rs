@@ -151,6 +151,7 @@ impl Caller {
         match (&message.body, message.answer) {
             (Body::End { reason, .. }, Answer::Busy) => self.end_call(now, *reason, slot, context),
             (Body::Summary { sessions, .. }, Answer::Busy) => slot.handle_summary(sessions, context),
+            (Body::Transfer(status), Answer::Busy) => slot.handle_transfer_status(now, status, context),
             _ if !is_fresh => return Err(SignalError::Stale),
             (_, Answer::Busy) => {
                 session.schedule_challenge(now, BUSY_RETRY_INTERVAL);

@@ -1,9 +1,9 @@
-//! What became of a call's frames: each one is accepted, or is reported by both parties.
+//! What became of a call's live frames: each one is accepted, or is reported by both parties.
 
 use std::collections::VecDeque;
 
 use super::CallEvent;
-use super::signal::{Checksum, Receipt, SessionSummary};
+use super::signal::{Checksum, Receipt, SessionSummary, combine_checksums};
 use super::stall_check::StallCheck;
 use crate::output::Output;
 
@@ -18,10 +18,6 @@ pub fn get_frame_checksum(ciphertext: &[u8]) -> Checksum {
     ciphertext.last_chunk().copied().unwrap_or_default()
 }
 
-fn combine_checksums(first: Checksum, second: Checksum) -> Checksum {
-    std::array::from_fn(|index| first[index] ^ second[index])
-}
-
 /// The frame counts of both directions of one session.
 #[derive(Clone, Default)]
 pub struct Ledger {
@@ -29,8 +25,6 @@ pub struct Ledger {
     /// The frames that this side has sealed, and how many of them the peer is known to have accepted.
     pub sent_count: u64,
     confirmed_count: u64,
-    /// The highest `received_count` of the peer's receipts.
-    pub peer_received_count: u64,
     /// The checksum of all sealed frames, and its value before each of the newest ones.
     sent_checksum: Checksum,
     earlier_checksums: VecDeque<Checksum>,
@@ -62,11 +56,11 @@ impl Ledger {
         self.sent_count += 1;
     }
 
-    /// Records the frame `counter`, and returns how many frames are missing before it. Without a `checksum` it is skipped.
-    pub fn record_received_frame(&mut self, counter: u64, checksum: Option<Checksum>) -> u64 {
-        let missing_count = counter.saturating_sub(self.receipt.received_count);
+    /// Records the live frame `index`, and returns how many frames are missing before it. Without a `checksum` it is skipped.
+    pub fn record_received_frame(&mut self, index: u64, checksum: Option<Checksum>) -> u64 {
+        let missing_count = index.saturating_sub(self.receipt.received_count);
         self.receipt = Receipt {
-            received_count: counter.saturating_add(1),
+            received_count: index.saturating_add(1),
             skipped_count: self.receipt.skipped_count + missing_count + u64::from(checksum.is_none()),
             checksum: combine_checksums(self.receipt.checksum, checksum.unwrap_or_default()),
         };
@@ -80,7 +74,6 @@ impl Ledger {
         if self.has_rollback {
             return true;
         }
-        self.peer_received_count = self.peer_received_count.max(receipt.received_count);
         let mut limit = self.stall_check.get_confirmation_limit().unwrap_or(u64::MAX);
         let outstanding_count = usize::try_from(self.sent_count - receipt.received_count).unwrap_or(usize::MAX);
         if let Some(index) = self.earlier_checksums.len().checked_sub(outstanding_count) {

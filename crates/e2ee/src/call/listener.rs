@@ -247,9 +247,7 @@ impl Listener {
         let invite = candidate.session.invite;
         candidate.session.route = route.clone();
         if let Some(reason) = slot.find_end_reason(&candidate.token) {
-            if let Some(summary) = slot.find_summary(&candidate.token) {
-                candidate.session.send(now, summary, context);
-            }
+            slot.send_summary(now, &candidate.token, &mut candidate.session, context);
             candidate.session.send_close(now, reason, context);
             return Ok(());
         }

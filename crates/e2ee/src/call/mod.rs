@@ -9,6 +9,7 @@ mod session;
 mod signal;
 mod slot;
 mod stall_check;
+mod transfer;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,6 +27,7 @@ pub use self::session::{KEEP_ALIVE_INTERVAL, SafetyCode};
 use self::signal::{Answer, Body, CallSignal};
 pub use self::signal::{CallEnd, PathProposal};
 use self::slot::CallSlot;
+pub use self::transfer::{TransferId, TransferProgress};
 use crate::audit::KeyLog;
 use crate::frame::{BundleError, OutgoingFrame, ReceivedFrame, SealError};
 use crate::output::{Output, SignalError, decode_signal};
@@ -82,8 +84,22 @@ pub enum CallEvent {
         /// What the peer states about that route.
         proposal: PathProposal,
     },
-    /// The peer's next frame.
+    /// The peer's next live frame.
     Frame(ReceivedFrame),
+    /// The next frame of one of the peer's transfers. It is confirmed once [`CallSession::set_read_count`] includes it.
+    ReliableFrame {
+        /// Its transfer.
+        transfer: TransferId,
+        /// The frame.
+        frame: ReceivedFrame,
+    },
+    /// The path has delivered a segment of reliable frames.
+    SegmentReceived,
+    /// The path has lost segments, which the peer will send again.
+    SegmentsLost {
+        /// How many.
+        segment_count: u64,
+    },
     /// Frames of the peer are missing, before the next frame or the end of the call.
     Gap {
         /// How many, over all tracks. At the end of a call whose peer was not heard it is a lower bound, and may be 0.
@@ -105,15 +121,6 @@ pub enum CallEvent {
     KeyframeRequested,
     /// The call is over. A caller is then finished, and a listener waits for the next call.
     Ended(CallEnd),
-}
-
-/// How far the peer has come in this side's frames of the current session.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct PeerProgress {
-    /// The peer has accepted or skipped every frame with a lower counter.
-    pub received_count: u64,
-    /// When the newest answered challenge was sent, or `Instant::ZERO`.
-    pub answered_request: Instant,
 }
 
 /// Returns whether the application has no room for another frame.
@@ -213,7 +220,7 @@ impl CallSession {
     /// that no original of a memory snapshot used their counters.
     pub fn record_stall(&mut self, now: Instant) {
         if let Some(session) = self.slot.get_session_mut().filter(|session| !session.is_lapsed(now)) {
-            session.ledger.stall_check.record_stall(session.sealer.get_timestamp_ms(now), session.ledger.sent_count);
+            session.record_stall(now);
         }
     }
 
@@ -288,20 +295,37 @@ impl CallSession {
         self.slot.send_challenge(now.instant, &mut self.context);
     }
 
-    /// Sends one challenge, whose response updates [`get_peer_progress`](Self::get_peer_progress).
-    pub fn request_receipt(&mut self, now: Instant) {
-        if let Some(session) = self.slot.get_session_mut() {
-            session.send(now, Body::Challenge, &mut self.context);
-        }
+    /// Queues `frame` for reliable delivery in `transfer`, and returns its index among the call's reliable frames.
+    pub fn queue_frame(&mut self, now: Now, transfer: TransferId, frame: OutgoingFrame) -> Result<u64, SealError> {
+        self.expire_sessions(now);
+        if self.is_connected() { self.slot.queue_frame(now.instant, transfer, frame) } else { Err(SealError::Paused) }
     }
 
-    /// Returns what the peer's receipts state, or `None` without a call.
-    pub fn get_peer_progress(&self) -> Option<PeerProgress> {
-        let session = self.slot.get_session()?;
-        Some(PeerProgress {
-            received_count: session.ledger.peer_received_count,
-            answered_request: session.answered_request,
-        })
+    /// Seals the next segment of the reliable frames into the open bundle, if one is due, and returns its length. While the
+    /// link has room, call it after every other call, and at least every 100 ms.
+    pub fn seal_segment(&mut self, now: Now) -> Option<usize> {
+        self.expire_sessions(now);
+        self.slot.seal_segment(now.instant)
+    }
+
+    /// Returns what has become of the reliable frames of all calls.
+    pub fn get_transfer_progress(&self) -> TransferProgress {
+        self.slot.transfers.sender.progress
+    }
+
+    /// Returns whether this side has sealed a live frame within 2 s.
+    pub fn has_live_media(&self, now: Instant) -> bool {
+        self.slot.transfers.sender.window.has_live_media(now)
+    }
+
+    /// Records that the frames take another path from now on, whose round trip may be longer.
+    pub fn record_path_change(&mut self) {
+        self.slot.transfers.sender.window.forget_path();
+    }
+
+    /// Records that the application has read the first `read_count` of all `Frame` and `ReliableFrame` events.
+    pub fn set_read_count(&mut self, now: Instant, read_count: u64) {
+        self.slot.transfers.receiver.set_read_count(now, read_count);
     }
 
     /// Sends a keep-alive now. Otherwise sealed frames replace keep-alives, however long their delivery takes.

@@ -4,6 +4,7 @@ use blindrelay_proto::Track;
 use blindrelay_proto::bundle::MAX_FRAME_LENGTH;
 
 use crate::frame::OutgoingFrame;
+use crate::plaintext::MIN_TRAILER_LENGTH;
 
 /// 20 ms at 64 kbit/s, which is twice the usual mean rate of Opus speech.
 const DEFAULT_PAYLOAD_LENGTH: usize = 160;
@@ -40,8 +41,11 @@ impl AudioPadding {
         }
         self.parameter_length = self.parameter_length.max(frame.description.codec_parameters.len());
         let time_length = frame.description.presentation_time_us.map_or(0, |_| MAX_TIME_LENGTH);
+        // Shorter length prefixes leave the trailer's room within `FRAMING_LENGTH`.
+        let has_long_prefix = self.parameter_length >= 1 << 7 || self.payload_length >= 1 << 14;
+        let framing_length = FRAMING_LENGTH + if has_long_prefix { MIN_TRAILER_LENGTH } else { 0 };
         let padded_length =
-            (self.payload_length + self.parameter_length + FRAMING_LENGTH + time_length).min(MAX_FRAME_LENGTH);
+            (self.payload_length + self.parameter_length + framing_length + time_length).min(MAX_FRAME_LENGTH);
         frame.padded_length = frame.padded_length.max(padded_length);
     }
 }

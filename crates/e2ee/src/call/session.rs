@@ -8,7 +8,8 @@ use blindrelay_proto::id::{hash_parts, truncate};
 use blindrelay_proto::identity::derive_secret;
 use blindrelay_proto::noise::{ExchangeSecret, SessionSecrets};
 use blindrelay_proto::time::find_earliest;
-use blindrelay_proto::{Entropy, ExchangeKey, Incarnation, Instant, InviteId, Route, StreamId, VerifyingKey};
+use blindrelay_proto::{Entropy, ExchangeKey, Incarnation, Instant, InviteId, Route, StreamId, Track, VerifyingKey};
+use bytes::Bytes;
 use zeroize::Zeroizing;
 
 use super::ledger::{Ledger, get_frame_checksum};
@@ -19,9 +20,10 @@ use crate::anchor::Anchor;
 use crate::audit::{Auditor, KeyLog, Scope, SecretName};
 use crate::channel::SignalChannel;
 use crate::epoch::Epoch;
-use crate::frame::{OutgoingFrame, ReceivedFrame, SealError};
+use crate::frame::{Frame, OutgoingFrame, ReceivedFrame, SealError};
 use crate::opener::FrameOpener;
 use crate::output::{Output, SignalError};
+use crate::plaintext::Trailer;
 use crate::sealer::FrameSealer;
 
 const FRESHNESS_WINDOW: Duration = Duration::from_secs(2);
@@ -92,8 +94,11 @@ pub struct Session {
     pub answer: Answer,
     pub ledger: Ledger,
     pub receive_history: ReceiveHistory,
-    /// When the newest answered challenge was sent.
-    pub answered_request: Instant,
+    /// The successor of the last accepted counter, and how many of the lower ones belong to segments.
+    pub next_peer_counter: u64,
+    peer_segment_count: u64,
+    /// How many segments this side has sealed.
+    segment_count: u64,
     /// Whether `advance` has found the session lapsed, which stops its timers.
     has_lapsed: bool,
     channel: SignalChannel,
@@ -143,7 +148,9 @@ impl Session {
             answer: Answer::Busy,
             ledger: Ledger::new(incarnation),
             receive_history: ReceiveHistory::default(),
-            answered_request: Instant::ZERO,
+            next_peer_counter: 0,
+            peer_segment_count: 0,
+            segment_count: 0,
             has_lapsed: false,
             channel: SignalChannel::new(secrets),
             next_channel: None,
@@ -216,28 +223,64 @@ impl Session {
         !self.is_lapsed(now) && (self.is_caller() || self.answer == Answer::Accepted)
     }
 
+    /// Seals a live frame.
     pub fn seal_frame(&mut self, now: Instant, frame: &OutgoingFrame) -> Result<u64, SealError> {
+        let counter = self.seal_with_trailer(now, frame, false)?;
+        self.ledger.record_sent_frame(get_frame_checksum(self.sealer.get_last_ciphertext()));
+        Ok(counter)
+    }
+
+    pub fn seal_segment(&mut self, now: Instant, payload: Bytes) -> Result<u64, SealError> {
+        self.seal_with_trailer(now, &Frame { track: Track::Data, is_keyframe: false, payload }.into(), true)
+    }
+
+    fn seal_with_trailer(&mut self, now: Instant, frame: &OutgoingFrame, is_segment: bool) -> Result<u64, SealError> {
         if self.is_lapsed(now) {
             return Err(SealError::Paused);
         }
         self.sealer.ratchet_if_due(now);
-        self.sealer.peer_timestamp_ms = self.opener.newest_timestamp_ms;
+        let timestamp_ms = self.sealer.get_timestamp_ms(now);
+        let offset_ms = self.opener.newest_timestamp_ms.and_then(|peer_ms| timestamp_ms.checked_signed_diff(peer_ms));
+        // An offset of 0 would mean no echo, and the echo of an earlier timestamp is true as well.
+        let echo_offset_ms = offset_ms.map_or(0, |offset_ms| if offset_ms == 0 { 1 } else { offset_ms });
+        let segment_count = self.segment_count + u64::from(is_segment);
+        self.sealer.trailer = Trailer { echo_offset_ms, segment_count, is_segment };
         let counter = self.sealer.seal_frame(now, frame)?;
-        self.ledger.record_sent_frame(get_frame_checksum(self.sealer.get_last_ciphertext()));
-        self.last_sent = now;
+        (self.segment_count, self.last_sent) = (segment_count, now);
         Ok(counter)
     }
 
-    /// Records the authentic `frame`, and returns how many frames are missing before it. A refused one has no `ciphertext`.
-    pub fn record_received_frame(&mut self, now: Instant, frame: &ReceivedFrame, ciphertext: Option<&[u8]>) -> u64 {
-        self.receive_history.record_frame(frame.timestamp_ms, self.ledger.receipt.received_count);
+    pub fn record_stall(&mut self, now: Instant) {
+        let (timestamp_ms, sent_count) = (self.sealer.get_timestamp_ms(now), self.ledger.sent_count);
+        self.ledger.stall_check.record_stall(timestamp_ms, sent_count, self.count_sealed_frames());
+    }
+
+    pub fn count_sealed_frames(&self) -> u64 {
+        self.ledger.sent_count + self.segment_count
+    }
+
+    /// Records the `frame` that `opener` has just accepted, and returns how many live frames and how many segments are
+    /// missing before it. A refused live frame has no `ciphertext`.
+    pub fn record_received_frame(
+        &mut self,
+        now: Instant,
+        frame: &ReceivedFrame,
+        ciphertext: Option<&[u8]>,
+    ) -> (u64, u64) {
+        let Trailer { segment_count, is_segment, .. } = self.opener.trailer;
+        self.receive_history.record_frame(frame.timestamp_ms, self.next_peer_counter);
+        self.next_peer_counter = frame.position.counter.saturating_add(1);
         self.last_heard = now;
-        self.ledger.record_received_frame(frame.position.counter, ciphertext.map(get_frame_checksum))
+        let expected_count = std::mem::replace(&mut self.peer_segment_count, segment_count) + u64::from(is_segment);
+        let index = frame.position.counter.saturating_sub(segment_count);
+        let missing_count =
+            if is_segment { 0 } else { self.ledger.record_received_frame(index, ciphertext.map(get_frame_checksum)) };
+        (missing_count, segment_count.saturating_sub(expected_count))
     }
 
     /// Lapses the session, because the peer has frames that this process has not sent. The process was restored from a
     /// memory snapshot, and the peer would discard its frames as repeats until a new handshake.
-    fn record_rollback(&mut self, now: Instant) {
+    pub fn record_rollback(&mut self, now: Instant) {
         self.sealer.valid_until = now;
     }
 
@@ -306,7 +349,6 @@ impl Session {
         if let Body::Response { challenge_timestamp_ms } = message.body {
             let sent_at = self.sealer.get_instant(challenge_timestamp_ms);
             self.opener.record_answer(now, sent_at, message.timestamp_ms);
-            self.answered_request = self.answered_request.max(sent_at.min(now));
             self.challenge.take_if(|(since, _)| challenge_timestamp_ms >= self.sealer.get_timestamp_ms(*since));
         }
         if let Body::CountReport { timestamp_ms, received_count } = message.body

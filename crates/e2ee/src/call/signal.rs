@@ -1,5 +1,7 @@
 //! The signals between the two parties of a call.
 
+use std::ops::Range;
+
 use blindrelay_proto::id::{hash_parts, truncate};
 use blindrelay_proto::{ExchangeKey, InviteId, Signature, codec};
 use serde::{Deserialize, Serialize};
@@ -85,18 +87,54 @@ pub struct Message {
     pub body: Body,
 }
 
-/// The XOR of the last bytes of some frames' authentication tags.
+/// The XOR of the last bytes of some frames' authentication tags, or of the hashes of some segments.
 pub type Checksum = [u8; 4];
 
-/// What a party has received of its peer's frames in one session.
+pub fn combine_checksums(first: Checksum, second: Checksum) -> Checksum {
+    std::array::from_fn(|index| first[index] ^ second[index])
+}
+
+/// What a party has received of its peer's live frames in one session.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Receipt {
-    /// The successor of the last accepted counter.
+    /// The successor of the last accepted frame's index.
     pub received_count: u64,
-    /// How many of the lower counters were not accepted.
+    /// How many of the lower indexes were not accepted.
     pub skipped_count: u64,
     /// Of the accepted frames. It tells those of a restored memory snapshot from its original's with the same counters.
     pub checksum: Checksum,
+}
+
+/// What a party has of its peer's newest stream of segments.
+#[derive(Default, Serialize, Deserialize)]
+pub struct TransferReceipt {
+    pub stream_id: Option<u32>,
+    /// Every segment with a lower index has arrived.
+    pub next_index: u64,
+    /// Of those segments. It tells the ones of a restored memory snapshot from its original's with the same indexes.
+    pub checksum: Checksum,
+    /// Later segments that have arrived, ascending. Some may be left out, but not the last.
+    pub later_ranges: Vec<Range<u64>>,
+    /// How many of the stream's frames the application has read.
+    pub read_count: u64,
+    /// How long ago the newest segment arrived.
+    pub delay_ms: u16,
+}
+
+impl TransferReceipt {
+    pub fn contains(&self, index: u64) -> bool {
+        index < self.next_index || self.later_ranges.iter().any(|range| range.contains(&index))
+    }
+}
+
+/// A party's state of the reliable frames of both directions.
+#[derive(Serialize, Deserialize)]
+pub struct TransferStatus {
+    /// How many reliable frames it has accepted from its application.
+    pub accepted_count: u64,
+    /// It accepts no lower counter in this session, so a segment that was sealed under one and is not in `receipt` is lost.
+    pub next_counter: u64,
+    pub receipt: TransferReceipt,
 }
 
 /// A party's final counts of a session that has ended.
@@ -121,7 +159,7 @@ pub enum Body {
         generation: u64,
         key: ExchangeKey,
     },
-    /// The sender has sealed its last frame, and `sent_count` frames in all.
+    /// The sender has sealed its last frame, and `sent_count` live frames in all.
     End {
         reason: CallEnd,
         sent_count: u64,
@@ -141,6 +179,17 @@ pub enum Body {
     Summary {
         sessions: Vec<SessionSummary>,
         needs_reply: bool,
+    },
+    /// The sender's state of the reliable frames.
+    Transfer(TransferStatus),
+    /// The sender's reliable frames were last sealed in the session `incarnation`.
+    ResumptionRequest {
+        incarnation: u64,
+    },
+    /// States whether that session belongs to the sender's current call.
+    Resumption {
+        is_same_call: bool,
+        status: TransferStatus,
     },
 }
 

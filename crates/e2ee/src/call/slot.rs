@@ -11,7 +11,8 @@ use super::handshake::CallerToken;
 use super::ledger::LedgerHistory;
 use super::padding::AudioPadding;
 use super::session::{Context, RETRY_INTERVAL, Session};
-use super::signal::{Answer, Body, CallEnd, EndStage, Message, PathProposal, SessionSummary};
+use super::signal::{Answer, Body, CallEnd, EndStage, Message, PathProposal, SessionSummary, TransferStatus};
+use super::transfer::{TransferEndpoint, TransferId};
 use crate::frame::{BundleError, OutgoingFrame, ReceivedFrame, SealError};
 use crate::opener::OpenError;
 use crate::output::SignalError;
@@ -43,6 +44,7 @@ struct Call {
 /// Holds at most one call, and repeats the end of an earlier one to a peer that missed it.
 #[derive(Default)]
 pub struct CallSlot {
+    pub transfers: TransferEndpoint,
     call: Option<Call>,
     ended: Option<(Call, CallEnd)>,
     end_reasons: VecDeque<(CallerToken, CallEnd)>,
@@ -75,7 +77,29 @@ impl CallSlot {
         padding.pad_frame(&mut frame);
         let counter = call.session.seal_frame(now, &frame)?;
         call.padding = padding;
+        self.transfers.sender.window.record_live_frame(now);
         Ok(counter)
+    }
+
+    /// Pads `frame` and queues it in `transfer`.
+    pub fn queue_frame(
+        &mut self,
+        now: Instant,
+        transfer: TransferId,
+        mut frame: OutgoingFrame,
+    ) -> Result<u64, SealError> {
+        let call = self.call.as_mut().ok_or(SealError::Paused)?;
+        frame.check_limits()?;
+        if !self.transfers.sender.has_room(now, transfer) {
+            return Err(SealError::BufferFull);
+        }
+        call.padding.pad_frame(&mut frame);
+        Ok(self.transfers.sender.push_frame(transfer, &frame))
+    }
+
+    pub fn seal_segment(&mut self, now: Instant) -> Option<usize> {
+        let call = self.call.as_mut().filter(|call| call.session.answer == Answer::Accepted)?;
+        self.transfers.sender.seal_segment(now, &mut call.session)
     }
 
     pub fn get_last_heard(&self) -> Option<Instant> {
@@ -110,7 +134,9 @@ impl CallSlot {
         let previous = self.retire_call(context);
         if self.history_token.replace(token.clone()).is_some_and(|previous_token| previous_token != token) {
             self.history = LedgerHistory::default();
+            self.transfers.forget_peer();
         }
+        self.transfers.start_session(now, &session);
         self.session_count += 1;
         session.opener.set_incarnation_number(self.session_count);
         session.last_heard = now;
@@ -140,10 +166,19 @@ impl CallSlot {
         }
     }
 
-    /// Returns the summary of the ended call of the caller with `token`, unless another call has followed it.
-    pub fn find_summary(&self, token: &CallerToken) -> Option<Body> {
-        (self.history_token.as_ref() == Some(token))
-            .then(|| Body::Summary { sessions: self.history.list_summaries(), needs_reply: false })
+    /// Sends the summary of the ended call of the caller with `token` in `session`, unless another call has followed it.
+    pub fn send_summary(&mut self, now: Instant, token: &CallerToken, session: &mut Session, context: &mut Context) {
+        if self.history_token.as_ref() == Some(token) {
+            session.send(now, Body::Summary { sessions: self.history.list_summaries(), needs_reply: false }, context);
+            self.transfers.send_status(now, session, context);
+        }
+    }
+
+    /// Applies the peer's state of the reliable frames.
+    pub fn handle_transfer_status(&mut self, now: Instant, status: &TransferStatus, context: &mut Context) {
+        if let Some(call) = &mut self.call {
+            self.transfers.handle_status(now, &mut call.session, status, None, context);
+        }
     }
 
     /// Applies the peer's final counts of `sessions`.
@@ -187,10 +222,13 @@ impl CallSlot {
             }
             return true;
         }
-        let Some((Call { session, .. }, reason)) = &mut self.ended else { return false };
+        let Some((Call { session, token, .. }, reason)) = &mut self.ended else { return false };
         let Ok((message, _)) = session.open_message(now, sealed) else { return false };
         if !matches!(message.body, Body::End { stage: EndStage::Closed, .. }) {
             session.route = route.clone();
+            if self.call.is_none() && self.history_token.as_ref() == Some(token) {
+                self.transfers.send_status(now, session, context);
+            }
             session.send_close(now, *reason, context);
         }
         true
@@ -222,7 +260,7 @@ impl CallSlot {
             }
             Body::CountRequest { timestamp_ms } => {
                 let received_count =
-                    session.receive_history.find_count(timestamp_ms).unwrap_or(session.ledger.receipt.received_count);
+                    session.receive_history.find_count(timestamp_ms).unwrap_or(session.next_peer_counter);
                 session.send_on_route(now, route, Body::CountReport { timestamp_ms, received_count }, context);
             }
             Body::Summary { sessions, needs_reply } => {
@@ -231,6 +269,16 @@ impl CallSlot {
                     session.send_on_route(now, route, reply, context);
                 }
                 self.handle_summary(&sessions, context);
+            }
+            Body::Transfer(status) => {
+                self.handle_transfer_status(now, &status, context);
+                self.advance_closing(now, context);
+            }
+            Body::ResumptionRequest { incarnation } => {
+                session.send_on_route(now, route, self.transfers.create_resumption(now, session, incarnation), context);
+            }
+            Body::Resumption { is_same_call, status } => {
+                self.transfers.handle_status(now, session, &status, Some(is_same_call), context);
             }
             Body::End { reason, sent_count, stage } => {
                 session.ledger.peer_sent_count = Some(sent_count);
@@ -285,17 +333,29 @@ impl CallSlot {
         self.accept_call(context);
         frame.position.incarnation.number = self.session_count;
         let Some(session) = self.get_session_mut() else { return };
-        let is_refused = context.is_output_full.as_ref().is_some_and(|is_output_full| is_output_full());
-        if let frame_count @ 1.. = session.record_received_frame(now, &frame, (!is_refused).then_some(ciphertext)) {
+        let is_segment = session.opener.trailer.is_segment;
+        let is_refused = !is_segment && context.is_output_full.as_ref().is_some_and(|is_output_full| is_output_full());
+        let (frame_count, lost_count) = session.record_received_frame(now, &frame, (!is_refused).then_some(ciphertext));
+        if frame_count > 0 {
             context.output.push_event(CallEvent::Gap { frame_count });
+        }
+        if lost_count > 0 {
+            self.transfers.receiver.schedule_receipt(now);
+            context.output.push_event(CallEvent::SegmentsLost { segment_count: lost_count });
+        }
+        if is_segment {
+            context.output.push_event(CallEvent::SegmentReceived);
+            return self.transfers.receiver.handle_segment(now, &frame, &mut context.output);
         }
         if is_refused {
             context.output.counters.increment("slow_consumer_frame_dropped");
+        } else {
+            self.transfers.receiver.record_live_frame();
         }
         context.output.push_event(if is_refused { CallEvent::FrameRefused } else { CallEvent::Frame(frame) });
     }
 
-    /// Stops sealing, and ends the call once both parties have the other's last frame.
+    /// Accepts no more frames, and ends the call once both parties have the other's last frame.
     pub fn hang_up(&mut self, now: Instant, context: &mut Context) {
         if let Some(call) = &mut self.call {
             call.start_closing(now);
@@ -305,10 +365,12 @@ impl CallSlot {
 
     fn advance_closing(&mut self, now: Instant, context: &mut Context) {
         let Some(Call { session, next_summary, closing: Some(closing), .. }) = &mut self.call else { return };
+        self.transfers.sender.window.end_live_media();
         let ledger = &session.ledger;
         let is_drained = ledger.peer_sent_count.is_some_and(|sent_count| ledger.receipt.received_count >= sent_count)
             && ledger.stall_check.get_confirmation_limit().is_none()
-            && next_summary.is_none();
+            && next_summary.is_none()
+            && self.transfers.sender.progress.pending_count == 0;
         if (is_drained && closing.is_peer_drained) || now >= closing.deadline {
             return self.end_call(now, CallEnd::HungUp, context);
         }
@@ -316,6 +378,7 @@ impl CallSlot {
         if stage != closing.stage || now >= closing.next_send {
             closing.stage = stage;
             closing.next_send = now + RETRY_INTERVAL;
+            self.transfers.send_status(now, session, context);
             session.send(
                 now,
                 Body::End { reason: CallEnd::HungUp, sent_count: session.ledger.sent_count, stage },
@@ -328,7 +391,8 @@ impl CallSlot {
     pub fn end_call(&mut self, now: Instant, reason: CallEnd, context: &mut Context) {
         let reason = if reason == CallEnd::TimedOut && self.is_closing() { CallEnd::HungUp } else { reason };
         // A caller that returns after a timeout starts a new call.
-        if let Some(session) = self.get_session_mut().filter(|_| reason != CallEnd::TimedOut) {
+        if let Some(Call { session, .. }) = self.call.as_mut().filter(|_| reason != CallEnd::TimedOut) {
+            self.transfers.send_status(now, session, context);
             session.send_close(now, reason, context);
         }
         self.finish_call(reason, context);
@@ -338,6 +402,7 @@ impl CallSlot {
     fn settle_call(&mut self, context: &mut Context) -> Option<Call> {
         let call = self.retire_call(context)?;
         self.history.report_losses(|frame_count| CallEvent::Gap { frame_count }, &mut context.output);
+        self.transfers.end_call(context);
         Some(call)
     }
 
@@ -370,7 +435,8 @@ impl CallSlot {
         }
         self.request_summary(now, context);
         self.advance_closing(now, context);
-        if let Some(session) = self.get_session_mut() {
+        if let Some(Call { session, .. }) = &mut self.call {
+            self.transfers.advance(now, session, context);
             session.advance(now, context);
         }
     }
@@ -382,6 +448,7 @@ impl CallSlot {
         find_earliest([
             closing_time,
             summary_time,
+            self.call.as_ref().and(self.transfers.poll_timeout()),
             self.get_erase_time(),
             self.get_session().and_then(Session::poll_timeout),
         ])

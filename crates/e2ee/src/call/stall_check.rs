@@ -16,7 +16,9 @@ const MAX_REQUEST_COUNT: usize = 16;
 #[derive(Clone)]
 struct Stall {
     timestamp_ms: u64,
+    /// The live frames that were sealed before it, and all frames.
     sent_count: u64,
+    sealed_count: u64,
     next_request: Instant,
 }
 
@@ -28,8 +30,8 @@ pub struct StallCheck {
 }
 
 impl StallCheck {
-    pub fn record_stall(&mut self, timestamp_ms: u64, sent_count: u64) {
-        self.stalls.push_back(Stall { timestamp_ms, sent_count, next_request: Instant::ZERO });
+    pub fn record_stall(&mut self, timestamp_ms: u64, sent_count: u64, sealed_count: u64) {
+        self.stalls.push_back(Stall { timestamp_ms, sent_count, sealed_count, next_request: Instant::ZERO });
     }
 
     /// Returns the most frames that the peer's count can confirm, while a report is missing or has shown a rollback.
@@ -47,7 +49,7 @@ impl StallCheck {
     /// Applies the peer's `received_count` for the frames before `timestamp_ms`. Returns whether it shows a rollback.
     pub fn handle_report(&mut self, timestamp_ms: u64, received_count: u64) -> bool {
         let Some(index) = self.stalls.iter().position(|stall| stall.timestamp_ms == timestamp_ms) else { return false };
-        let is_rollback = received_count > self.stalls[index].sent_count;
+        let is_rollback = received_count > self.stalls[index].sealed_count;
         if !is_rollback {
             self.stalls.remove(index);
         }
@@ -82,7 +84,7 @@ impl ReceiveHistory {
 #[test]
 fn stalls_within_a_round_trip_are_checked_in_one_round_trip() {
     let mut check = StallCheck::default();
-    (1..=3).for_each(|index| check.record_stall(200 * index, 10 * index));
+    (1..=3).for_each(|index| check.record_stall(200 * index, 10 * index, 10 * index));
     let requests = Vec::from_iter(std::iter::from_fn(|| check.poll_request(Instant::ZERO, Duration::from_secs(1))));
     assert_eq!(requests, [200, 400, 600]);
     for (timestamp_ms, received_count, expected_limit) in [(400, 20, Some(10)), (200, 10, Some(30)), (600, 30, None)] {

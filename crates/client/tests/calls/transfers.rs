@@ -1,0 +1,164 @@
+//! Reliable frames arrive once and in order, or their sender learns that they may not have.
+
+use blindrelay_client::node::driver::accepts_input;
+use blindrelay_client::{Bytes, CallEvent, Frame, LinkProfile, OutgoingFrame, Track, TransferId, TransferProgress};
+use blindrelay_proto::Entropy;
+
+use crate::network::{LISTENER, Network};
+
+const CALLER: usize = 1;
+
+fn connect_caller(link: LinkProfile, seed: u64) -> Network {
+    let mut network = Network::new(2, seed);
+    network.add_caller(link);
+    while !network.events[CALLER].iter().any(|event| matches!(event, CallEvent::RelayChanged { .. })) {
+        network.run_for(1);
+    }
+    network
+}
+
+fn create_frame(index: usize, length: usize) -> Frame {
+    let payload = Bytes::from_iter(index.to_le_bytes().into_iter().cycle().take(length));
+    Frame { track: Track::Data, is_keyframe: false, payload }
+}
+
+fn list_received_frames(network: &Network, receiver: usize, id: TransferId) -> Vec<Frame> {
+    let find_frame = |event: &CallEvent| match event {
+        CallEvent::Frame(frame) if id == TransferId::DEFAULT => Some(frame.frame.clone()),
+        CallEvent::TransferFrame { transfer, frame } if *transfer == id => Some(frame.frame.clone()),
+        _ => None,
+    };
+    network.events[receiver].iter().filter_map(find_frame).collect()
+}
+
+fn get_progress(network: &Network, sender: usize) -> TransferProgress {
+    network.parties[sender].node.node().get_transfer_progress()
+}
+
+/// Offers frames of `length` bytes from the caller for `duration_ms`, and returns how many it has accepted.
+fn send_file(network: &mut Network, length: usize, duration_ms: u64) -> usize {
+    let mut frame_count = 0;
+    for _ in 0..duration_ms / 10 {
+        while network.offer_frame(CALLER, create_frame(frame_count, length)) {
+            frame_count += 1;
+        }
+        network.run_for(10);
+    }
+    frame_count
+}
+
+#[test]
+fn concurrent_transfers_of_both_parties_survive_random_faults() {
+    for seed in 0..40 {
+        let mut entropy = Entropy::from_seed(seed);
+        let mut draw_below = |limit: usize| entropy.generate_u64() as usize % limit;
+        let link = LinkProfile {
+            loss_percent: draw_below(21) as f64,
+            rtt_ms: draw_below(400) as f64,
+            bandwidth_kbps: 300.0 + draw_below(2000) as f64,
+            ..LinkProfile::default()
+        };
+        let mut network = connect_caller(link, seed);
+        let mut transfers = [(LISTENER, 0), (LISTENER, 1), (CALLER, 0), (CALLER, 1)]
+            .map(|(sender, id)| (sender, TransferId(id), Vec::new()));
+        for _ in 0..3 {
+            let (fault, index) = (draw_below(4), draw_below(2));
+            for (is_active, duration_ms) in [(true, draw_below(9000)), (false, 5000)] {
+                match fault {
+                    0 => network.parties[index].is_suspended = is_active,
+                    1 => network.parties[index].is_partitioned = is_active,
+                    2 => network.relays[index].is_suspended = is_active,
+                    _ => network.restart_relay(index),
+                }
+                for _ in 0..duration_ms / 20 {
+                    let (sender, id, frames) = &mut transfers[draw_below(4)];
+                    let max_length = [1, 300, 20_000][draw_below(3)];
+                    let (frame, host) =
+                        (create_frame(frames.len(), draw_below(max_length)), &mut network.parties[*sender]);
+                    if !host.is_suspended && host.node.node_mut().send_reliable_frame(network.now, *id, &frame).is_ok()
+                    {
+                        frames.push(frame);
+                    }
+                    network.run_for(20);
+                }
+            }
+        }
+        for (sender, id, frames) in transfers {
+            network.wait_for_receipts(sender, 20_000);
+            assert_eq!(get_progress(&network, sender).undelivered_count, 0, "seed {seed}, sender {sender}");
+            assert!(
+                !frames.is_empty() && list_received_frames(&network, 1 - sender, id) == frames,
+                "seed {seed}, sender {sender}"
+            );
+        }
+    }
+}
+
+#[test]
+fn frame_keeps_its_labels_and_its_description() {
+    let mut network = connect_caller(LinkProfile::default(), 0);
+    let mut sent = OutgoingFrame::from(Frame { track: Track::Video, is_keyframe: true, ..create_frame(3, 1 << 20) });
+    (sent.rendition, sent.description.presentation_time_us) = (2, Some(40_000));
+    sent.description.codec_parameters = Bytes::from_static(b"avc1");
+    assert!(network.offer_frame(CALLER, sent.clone()));
+    network.wait_for_receipts(CALLER, 5000);
+    let received = network.events[LISTENER].iter().find_map(CallEvent::get_frame).unwrap();
+    assert!((&received.frame, &received.description, received.rendition) == (&sent.frame, &sent.description, 2));
+}
+
+#[test]
+fn short_transfer_overtakes_a_long_one() {
+    let mut network = connect_caller(LinkProfile { bandwidth_kbps: 200.0, ..LinkProfile::default() }, 0);
+    send_file(&mut network, 1 << 20, 100);
+    network.run_for(3000);
+    network.parties[CALLER]
+        .node
+        .node_mut()
+        .send_reliable_frame(network.now, TransferId(1), create_frame(0, 50))
+        .unwrap();
+    network.run_for(1500);
+    assert_eq!([0, 1].map(|id| list_received_frames(&network, LISTENER, TransferId(id)).len()), [0, 1]);
+}
+
+#[test]
+fn stalled_reader_stops_the_sender_and_confirms_nothing() {
+    for (length, max_count) in [(10, 6144), (64_000, 132)] {
+        let mut network = connect_caller(LinkProfile::default(), 0);
+        network.parties[LISTENER].node.node_mut().set_read_counter(Box::new(|| 0));
+        assert_eq!(send_file(&mut network, length, 8000), max_count);
+        network.run_for(25_000);
+        let progress = get_progress(&network, CALLER);
+        assert_eq!((progress.pending_count, progress.has_timed_out), (max_count as u64, false));
+        network.parties[LISTENER].node.node_mut().set_read_counter(Box::new(move || max_count as u64));
+        network.wait_for_receipts(CALLER, 500);
+        assert_eq!(list_received_frames(&network, LISTENER, TransferId::DEFAULT).len(), max_count);
+    }
+}
+
+#[test]
+fn frames_of_a_call_that_timed_out_do_not_reach_the_next_one() {
+    let mut network = connect_caller(LinkProfile { bandwidth_kbps: 1000.0, ..LinkProfile::default() }, 0);
+    let sent_count = send_file(&mut network, 1000, 2000);
+    network.parties[CALLER].is_partitioned = true;
+    network.run_for(21_000);
+    assert!(get_progress(&network, CALLER).has_timed_out);
+    let lost_count = sent_count - list_received_frames(&network, LISTENER, TransferId::DEFAULT).len();
+    network.events[LISTENER].clear();
+    network.parties[CALLER].is_partitioned = false;
+    network.wait_for_receipts(CALLER, 10_000);
+    assert!(lost_count > 0 && get_progress(&network, CALLER).undelivered_count == lost_count as u64);
+    assert!(network.offer_frame(CALLER, create_frame(0, 5)));
+    network.wait_for_receipts(CALLER, 2000);
+    assert_eq!(list_received_frames(&network, LISTENER, TransferId::DEFAULT), [create_frame(0, 5)]);
+}
+
+/// Live input that waited would be sealed as fresh, and the receiver could not reject it (P4).
+#[test]
+fn live_input_does_not_wait_for_a_suspended_party_or_a_full_transfer() {
+    let mut network = connect_caller(LinkProfile::default(), 0);
+    network.parties[LISTENER].is_suspended = true;
+    for _ in 0..80 {
+        send_file(&mut network, 1000, 100);
+        assert!(accepts_input(network.parties[CALLER].node.node(), network.now));
+    }
+}

@@ -1,0 +1,140 @@
+//! Limits the segments in flight, so that they arrive fresh. Beside live media it also paces them, to keep queues short.
+//!
+//! A link's own backlog omits a shaper's queue, the bundles that await repair, and the other party's link. Receipts cover
+//! all of these. `journal/reliable-call-data.md` has the measurements.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use blindrelay_proto::Instant;
+use blindrelay_proto::timeouts::MAX_ROUND_TRIP;
+
+/// The window holds this many bytes, plus those that were confirmed within a round trip and `QUEUE_DURATION`.
+const MIN_WINDOW_LENGTH: usize = 6000;
+const QUEUE_DURATION: Duration = Duration::from_millis(400);
+/// A window is split into this many segments. Each is confirmed as a whole, so a single one would hide the path's rate.
+const SEGMENT_COUNT: usize = 12;
+const MIN_SEGMENT_LENGTH: usize = 400;
+const MAX_SEGMENT_LENGTH: usize = 56_000;
+/// The lowest round trip is replaced at this age, by that of a segment that no others have delayed.
+const ROUND_TRIP_LIFETIME: Duration = Duration::from_secs(30);
+/// The call counts as having live media for this long after such a frame.
+const LIVE_DURATION: Duration = Duration::from_secs(2);
+/// The pacing rate in bytes per second: at first, and at least.
+const INITIAL_RATE: f64 = 2000.0;
+const MIN_RATE: f64 = 250.0;
+/// The rate grows while the queue delay is below the first of these, and is halved above the second.
+const LOW_QUEUE_DELAY: Duration = Duration::from_millis(40);
+const HIGH_QUEUE_DELAY: Duration = Duration::from_millis(70);
+/// A receipt raises the rate by a share that starts at `GROWTH_STEP` after a queue, and rises by as much up to `MAX_GROWTH`.
+const GROWTH_STEP: f64 = 0.03;
+const MAX_GROWTH: f64 = 0.2;
+/// A paced segment has the bytes of this time, and the pacer makes up for as much lateness.
+const SEGMENT_DURATION: Duration = Duration::from_millis(40);
+/// About the bytes that a segment and its receipt add to the path.
+const SEGMENT_OVERHEAD: usize = 100;
+
+#[derive(Default)]
+pub struct SendWindow {
+    /// The times and the bytes of the recent confirmations.
+    confirmations: VecDeque<(Instant, usize)>,
+    /// The lowest round trip of a segment, and when it was measured.
+    lowest_round_trip: Option<(Duration, Instant)>,
+    live_end: Instant,
+    /// `None` stands for `INITIAL_RATE`.
+    rate: Option<f64>,
+    /// `None` stands for `MAX_GROWTH`.
+    growth: Option<f64>,
+    last_decrease: Option<Instant>,
+    /// The pacer holds segments until this time.
+    release_time: Instant,
+    /// Whether the pacer has held a segment since the last receipt, for which the window had room.
+    is_rate_limited: bool,
+}
+
+impl SendWindow {
+    pub fn record_live_frame(&mut self, now: Instant) {
+        self.live_end = now + LIVE_DURATION;
+    }
+
+    pub fn end_live_media(&mut self) {
+        self.live_end = Instant::ZERO;
+    }
+
+    pub fn has_live_media(&self, now: Instant) -> bool {
+        now < self.live_end
+    }
+
+    /// Drops the round trip of the previous path, and a rate that its failure has lowered.
+    pub fn forget_path(&mut self) {
+        (self.lowest_round_trip, self.growth) = (None, None);
+        self.rate.take_if(|rate| *rate < INITIAL_RATE);
+    }
+
+    fn get_round_trip(&self) -> Duration {
+        self.lowest_round_trip.map_or(Duration::ZERO, |(round_trip, _)| round_trip)
+    }
+
+    fn get_rate(&self) -> f64 {
+        self.rate.unwrap_or(INITIAL_RATE)
+    }
+
+    /// Records a receipt for `length` bytes. Its newest segment took `round_trip`, and followed `flight_length` bytes.
+    pub fn record_confirmation(&mut self, now: Instant, length: usize, round_trip: Duration, flight_length: usize) {
+        let is_replaced = |(lowest, time)| {
+            round_trip <= lowest || (flight_length <= MIN_WINDOW_LENGTH && now >= time + ROUND_TRIP_LIFETIME)
+        };
+        if self.lowest_round_trip.is_none_or(is_replaced) {
+            self.lowest_round_trip = Some((round_trip.min(MAX_ROUND_TRIP * 3), now));
+        }
+        let start = now - (self.get_round_trip() + QUEUE_DURATION);
+        while self.confirmations.pop_front_if(|(time, _)| *time < start).is_some() {}
+        self.confirmations.push_back((now, length));
+        if self.has_live_media(now) {
+            self.update_rate(now, round_trip);
+        }
+    }
+
+    fn update_rate(&mut self, now: Instant, round_trip: Duration) {
+        let is_rate_limited = std::mem::take(&mut self.is_rate_limited);
+        let queue_delay = round_trip.saturating_sub(self.get_round_trip());
+        if queue_delay >= LOW_QUEUE_DELAY {
+            self.growth = Some(0.0);
+        }
+        if queue_delay > HIGH_QUEUE_DELAY && self.last_decrease < Some(now - round_trip) {
+            self.rate = Some((self.get_rate() / 2.0).max(MIN_RATE));
+            self.last_decrease = Some(now);
+        } else if queue_delay < LOW_QUEUE_DELAY && is_rate_limited {
+            let growth = self.growth.map_or(MAX_GROWTH, |growth| MAX_GROWTH.min(growth + GROWTH_STEP));
+            self.growth = Some(growth);
+            self.rate = Some(self.get_rate() * (1.0 + growth));
+        }
+    }
+
+    /// Returns how many bytes may be in flight.
+    pub fn get_length(&self, now: Instant) -> usize {
+        let start = now - (self.get_round_trip() + QUEUE_DURATION);
+        let recent_lengths = self.confirmations.iter().filter(|(time, _)| *time >= start).map(|(_, length)| length);
+        MIN_WINDOW_LENGTH + recent_lengths.sum::<usize>()
+    }
+
+    /// Returns the length that a waiting segment may have, if it may now follow the `flight_length` bytes in flight.
+    pub fn request_segment(&mut self, now: Instant, flight_length: usize) -> Option<usize> {
+        let mut length = Some(self.get_length(now)).filter(|length| flight_length < *length)? / SEGMENT_COUNT;
+        if self.has_live_media(now) {
+            if now < self.release_time {
+                self.is_rate_limited = true;
+                return None;
+            }
+            length = length.min((self.get_rate() * SEGMENT_DURATION.as_secs_f64()) as usize);
+        }
+        Some(length.clamp(MIN_SEGMENT_LENGTH, MAX_SEGMENT_LENGTH))
+    }
+
+    pub fn record_segment(&mut self, now: Instant, length: usize) {
+        if self.has_live_media(now) {
+            let duration = Duration::from_secs_f64((length + SEGMENT_OVERHEAD) as f64 / self.get_rate());
+            self.release_time = self.release_time.max(now - SEGMENT_DURATION) + duration;
+        }
+    }
+}
