@@ -73,6 +73,8 @@ of its time, and its figures are not updated. The [docs](../README.md#documentat
 | Entry | Subject |
 | --- | --- |
 | [mpeg-ts](mpeg-ts.md) | MPEG-TS as audio and video frames |
+| [elementary-streams](elementary-streams.md) | Units from the codecs' syntax instead of PES packets |
+| [player-clocks](player-clocks.md) | A clock for each track of the web player, and when it says "Paused" |
 | [browser](browser.md) | The gateway, the web player and the TCP fallback |
 | [gateway-speed](gateway-speed.md) | The gateway's cost, and its own event loop for WebTransport |
 | [call-renditions](call-renditions.md) | How a call finds its way back to a higher rendition |

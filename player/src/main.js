@@ -35,6 +35,7 @@ const controls = new Controls(playback.audio, (rendition) => {
   playback.video.setEnabled(rendition !== 0);
   state.setVideoOff(rendition === 0);
   sendCommand({ type: "setMaxRendition", rendition });
+  updatePage();
 });
 /** @type {Worker | undefined} */
 let worker;

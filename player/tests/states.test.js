@@ -78,6 +78,11 @@ testPage("Audio only on a broadcast without audio does not blame the publisher",
   await player.page.waitForTimeout(4000);
   await player.waitForState("video-off", "Audio only");
   await encoder.stopProcess();
+  // With its clock stopped, the page cannot reach the state through a timeout.
+  await player.page.evaluate(() => {
+    const now = performance.now();
+    performance.now = () => now;
+  });
   await player.page.selectOption("#quality", "");
   await player.waitForState("paused", "Paused");
 });
