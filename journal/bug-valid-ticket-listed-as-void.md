@@ -22,7 +22,9 @@ already did, which halves the capacity to 4,500,000, and every channel with a ti
 instead of 2.2 to 2.5 s (three alternating runs of debug builds, with three nodes on three shared cores). Tests: `concurrent_issues_are_not_first_tickets` and
 `first_ticket_is_known_in_another_directory`. Three tests that need an unrecorded ticket now get it from a data loss, with the same assertions.
 
-**Open.** Between a data loss and the recovery in the directory of the earlier ticket, only that directory knows it, and another can still list `expired`.
+Between a data loss and the recovery in the directory of the earlier ticket, only that directory knows it, and another still listed `expired`. It now lists `unverified`
+until a `sync` without `--record-local-list` stores a marker, since only that step states that every list is recorded. The marker of complete holders was rejected for this
+without a build: the first directory to record its list sets it. The cost is one more read after a loss. Test: `no_member_is_listed_as_expired_until_the_recovery_is_complete`.
 
 **Tests.** `repeated_renewal_is_not_a_first_ticket`, `repeated_issue_is_not_a_first_ticket_if_another_directory_preceded_it` and
 `renewal_after_a_data_loss_does_not_hide_a_lost_renewal` in `crates/cli/tests/commands/states.rs`.

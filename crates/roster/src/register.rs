@@ -27,6 +27,12 @@ pub fn get_completeness_marker(channel: StreamId) -> SubscriberId {
     SubscriberId(channel.0)
 }
 
+/// Returns the key in [`METADATA_CHANNEL`] of the highest gap serial for which an administrator has stated that every
+/// subscriber list of `channel` is recorded.
+pub fn get_recovery_marker(channel: StreamId) -> SubscriberId {
+    SubscriberId(truncate(&hash_parts("blindrelay completed recovery", &[&channel.0])))
+}
+
 /// Returns the channel under which nodes store the highest incarnation of `channel` that completed its registration.
 pub(crate) fn get_completion_channel(channel: StreamId) -> StreamId {
     StreamId(truncate(&hash_parts("blindrelay completed incarnation", &[&channel.0])))

@@ -172,6 +172,21 @@ fn issue_before_the_recovery_is_not_a_first_ticket() {
 }
 
 #[test]
+fn no_member_is_listed_as_expired_until_the_recovery_is_complete() {
+    let mut cluster = Cluster::start(1, 1);
+    let other = cluster.copy_files();
+    issue_ticket(&cluster, "add", "ada");
+    lose_database(&mut cluster, None);
+    ["ada-2", "ben"].iter().for_each(|name| issue_expired_ticket(&other, "add", name));
+    assert_eq!(format_states(&other), "ada unverified, ben unverified");
+    record_local_list(&other, "ada ben");
+    assert_eq!(format_states(&other), "ada unverified, ben unverified", "the first directory is not recorded yet");
+    record_local_list(&cluster, "ada ben");
+    cluster.run_command(&prepare_sync(&cluster, "ada ben", ""));
+    assert_eq!(format_states(&other), "ada active, ben expired");
+}
+
+#[test]
 fn first_ticket_is_known_in_another_directory() {
     let cluster = Cluster::start(1, 1);
     let other = cluster.copy_files();

@@ -1,7 +1,7 @@
 //! The operations with which an application keeps a copy of the roster's registers, and restores them after a loss.
 
 use blindrelay_proto::{Serial, StreamId, SubscriberId};
-use blindrelay_roster::register::{GAP_SUBSCRIBER, METADATA_CHANNEL};
+use blindrelay_roster::register::{GAP_SUBSCRIBER, METADATA_CHANNEL, get_recovery_marker};
 
 use super::{Admin, AdminError, Register, Renewal};
 
@@ -20,6 +20,17 @@ impl Admin {
     /// 1 after an upgrade from the release 0.1.0, and higher after an accepted data loss.
     pub async fn read_gap_serial(&self) -> Result<Serial, AdminError> {
         self.roster.read_gap_serial(self.timeout).await
+    }
+
+    /// Returns the highest gap serial of [`complete_recovery`](Self::complete_recovery), or 0.
+    pub(super) async fn read_recovered_serial(&self, channel: StreamId) -> Result<Serial, AdminError> {
+        Ok(self.read_registers(METADATA_CHANNEL, vec![get_recovery_marker(channel)]).await?[0].revoked_serial)
+    }
+
+    /// Records that every list of `channel` has been recorded since the data loss with `gap_serial`.
+    pub(super) async fn complete_recovery(&self, channel: StreamId, gap_serial: Serial) -> Result<(), AdminError> {
+        let entries = vec![(get_recovery_marker(channel), Register::removed(gap_serial))];
+        self.roster.merge_registers(self.timeout, METADATA_CHANNEL, entries).await
     }
 
     /// Raises the gap serial to `gap_serial`, and the registers of `channel` to `registers`. Pass values that the

@@ -39,6 +39,8 @@ pub async fn apply_plan<'a>(
             return Err(ChannelError::MissingRevocation);
         }
         admin.complete_holders(list.get_channel(), &[""; 0]).await.with_outcome(TicketsPending)?;
+    } else if comparison.is_recovery_pending {
+        admin.complete_recovery(list.get_channel(), comparison.gap_serial).await.with_outcome(TicketsPending)?;
     }
     let change = |list: &mut SubscriberList| {
         removals.record_in_list(list, false);

@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, HashSet};
 
 use blindrelay_proto::{Serial, SubscriberId};
 
-use super::migration::{Suspensions, apply_migrated_removal};
+use super::migration::{Suspensions, UPGRADE_GAP_SERIAL, apply_migrated_removal};
 use super::record::{Repair, SubscriberRecord};
 use super::standing::Standing;
 use crate::admin::{Admin, AdminError, Register, SubscriberState};
@@ -26,6 +26,8 @@ pub struct Comparison {
     pub records: Vec<SubscriberRecord>,
     /// The higher of the roster's and the list's gap serial.
     pub gap_serial: Serial,
+    /// Whether another list may have tickets that the roster has lost, and that are still to be recorded.
+    pub is_recovery_pending: bool,
     pub suspensions: Suspensions,
     /// The list's tickets that took the gap serial, and that a restored removal therefore does not void.
     gap_issues: Vec<(SubscriberId, Serial)>,
@@ -88,7 +90,9 @@ impl Comparison {
                 (record.repair, record.is_disputed) = (Repair::Removal, false);
             }
         }
-        Ok(Self { records, gap_serial, suspensions, gap_issues })
+        let is_recovery_pending =
+            gap_serial > UPGRADE_GAP_SERIAL && admin.read_recovered_serial(channel).await? < gap_serial;
+        Ok(Self { records, gap_serial, is_recovery_pending, suspensions, gap_issues })
     }
 
     /// Applies every [`Repair::Merge`], restores the aliases, and writes what is decided about suspended tickets.

@@ -24,7 +24,7 @@ pub async fn list_subscribers(channel: &ChannelAdmin<'_>) -> Result<Vec<EntrySta
 
 /// Returns the state that `list` last recorded for each entry, in order. `trust` supplies the revoked issuers.
 pub fn list_subscribers_offline(list: &SubscriberList, trust: Option<&Trust>) -> Vec<EntryState> {
-    let checker = TicketChecker { list, trust, gap_serial: list.gap_serial };
+    let checker = TicketChecker::new(list, trust, None);
     let get_state = |entry: &SubscriberEntry| {
         let state = if entry.is_removed { SubscriberState::Removed } else { SubscriberState::Active };
         checker.get_state(entry, Standing::new(state, Some(entry)), None, Renewal::default())
@@ -55,7 +55,7 @@ async fn query_roster(channel: &ChannelAdmin<'_>) -> Result<Vec<EntryState>> {
     }
     let subscribers: Vec<_> = comparison.records.iter().map(|record| (record.id, record.register)).collect();
     let renewals = admin.read_renewals(list.get_channel(), &subscribers).await?;
-    let checker = TicketChecker { list, trust: Some(&trust), gap_serial: comparison.gap_serial };
+    let checker = TicketChecker::new(list, Some(&trust), Some(&comparison));
     let get_state = |((entry, record), renewal): ((_, &SubscriberRecord), _)| {
         let state = checker.get_state(entry, record.standing, Some(record), renewal);
         let is_readmission_lost = record.is_history_lost() && record.standing != Standing::RemovalLost;

@@ -55,13 +55,20 @@ pub struct EntryState {
 
 /// Decides which tickets of a list are valid.
 pub(super) struct TicketChecker<'a> {
-    pub list: &'a SubscriberList,
-    /// `None` if no manifest is available.
-    pub trust: Option<&'a Trust>,
-    pub gap_serial: Serial,
+    list: &'a SubscriberList,
+    trust: Option<&'a Trust>,
+    gap_serial: Serial,
+    is_recovery_pending: bool,
 }
 
-impl TicketChecker<'_> {
+impl<'a> TicketChecker<'a> {
+    /// `trust` is `None` if no manifest is available, and `comparison` if the roster was not read.
+    pub fn new(list: &'a SubscriberList, trust: Option<&'a Trust>, comparison: Option<&Comparison>) -> Self {
+        let gap_serial = comparison.map_or(list.gap_serial, |comparison| comparison.gap_serial);
+        let is_recovery_pending = comparison.is_some_and(|comparison| comparison.is_recovery_pending);
+        Self { list, trust, gap_serial, is_recovery_pending }
+    }
+
     /// `renewal` is what the roster has recorded for the subscriber. `record` is `None` if the roster was not read.
     pub fn get_state(
         &self,
@@ -85,11 +92,14 @@ impl TicketChecker<'_> {
         let may_be_void =
             record.is_some_and(SubscriberRecord::has_revoked_serial) && recorded_expiry.is_none_or(is_expired);
         let may_be_renewed = renewal.unconfirmed_expiry.is_some_and(|time| !is_expired(time));
+        // A removal since the loss has voided every ticket whose record is missing.
+        let may_be_unrecorded = self.is_recovery_pending && revoked_serial < self.gap_serial;
         let has_unexpired_ticket = expiry.is_some_and(|time| !is_expired(time));
         let state = match expiry {
             _ if has_unexpired_ticket && may_be_void => Unverified,
             _ if has_unexpired_ticket => ListedState::Standing(standing),
-            _ if may_be_renewed || !are_all_tickets_known(entry, revoked_serial, self.gap_serial) => Unverified,
+            _ if may_be_renewed || may_be_unrecorded => Unverified,
+            _ if !are_all_tickets_known(entry, revoked_serial, self.gap_serial) => Unverified,
             Some(_) => Expired,
             None => IssuerRevoked,
         };
@@ -120,7 +130,7 @@ pub(super) async fn find_expired_names<'a>(
     comparison: &Comparison,
 ) -> Result<(Vec<&'a str>, Vec<&'a str>), AdminError> {
     let trust = admin.get_newest_trust();
-    let checker = TicketChecker { list, trust: Some(&trust), gap_serial: comparison.gap_serial };
+    let checker = TicketChecker::new(list, Some(&trust), Some(comparison));
     let records = &comparison.records;
     let empty_entry = SubscriberEntry::default();
     let get_state = |index: usize, renewal| {
