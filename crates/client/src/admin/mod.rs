@@ -6,6 +6,7 @@
 mod aliases;
 mod auxiliary;
 mod channel;
+mod readmissions;
 mod registers;
 mod relay_probe;
 mod roster;
