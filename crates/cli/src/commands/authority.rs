@@ -50,6 +50,8 @@ pub struct Authority {
     pub key: OrganizationKey,
     pub credentials: CredentialList,
     pub credentials_path: PathBuf,
+    /// Whether a roster change replaces the previous one, and so keeps its generation.
+    pub amends_roster_change: bool,
     /// The verified manifests, which may have expired.
     manifest_file: Option<ManifestFile>,
     manifest_path: PathBuf,
@@ -71,6 +73,7 @@ impl Authority {
             manifest_path: options.manifest.clone(),
             credentials: options.key.load_credential_list()?,
             credentials_path,
+            amends_roster_change: false,
             key,
             _lock: lock,
         })
@@ -107,8 +110,8 @@ impl Authority {
         if let Some(previous) = self.manifest() {
             let [previous_keys, keys] =
                 [previous, &manifest].map(|manifest| manifest.roster.iter().map(|node| node.signing_key));
-            let has_roster_changed = previous_keys.ne(keys);
-            manifest.roster_generation = previous.roster_generation.saturating_add(has_roster_changed.into());
+            let is_new_generation = previous_keys.ne(keys) && !self.amends_roster_change;
+            manifest.roster_generation = previous.roster_generation.saturating_add(is_new_generation.into());
         }
 
         manifest.revoked.extend(known.iter().flat_map(|signed| &signed.get_unverified().revoked));

@@ -13,8 +13,9 @@ use serde_json::{Value, json};
 
 use super::authority::{Authority, AuthorityOptions};
 use super::first_version::FirstVersionMarker;
-use super::manifest_change::{check_roster_change, describe_stranded_tickets};
+use super::manifest_change::describe_stranded_tickets;
 use super::manifest_push::{pull_manifest, push_manifest};
+use super::roster_change::RosterChangeOptions;
 use crate::context::{AdminOptions, Context, MANIFEST_PATH, block_on, read_trust};
 use crate::expiry::{format_time, parse_duration};
 use crate::failure::failure;
@@ -67,9 +68,8 @@ pub struct SignOptions {
     /// How long the manifest is valid
     #[arg(long, value_name = "DURATION", default_value = "1y", value_parser = parse_duration)]
     valid_for: Duration,
-    /// Allow a change to the roster nodes' keys, number or order; the nodes that leave must be stopped first
-    #[arg(long)]
-    change_roster: bool,
+    #[command(flatten)]
+    roster: RosterChangeOptions,
     /// Confirm that the organization has never had a manifest, although its key was copied, is a day old or has issued credentials
     #[arg(long, conflicts_with = "change_roster")]
     first_version: bool,
@@ -107,11 +107,11 @@ fn sign_manifest(context: &Context, options: &SignOptions) -> Result<()> {
     let marker = FirstVersionMarker::for_key(&options.authority.key.organization, authority.key.public_key());
     let is_new = marker.is_valid() && authority.credentials.entries.is_empty();
     if let Some(previous) = authority.manifest() {
-        check_roster_change(context, previous, &manifest, options.change_roster)?;
+        options.roster.check_change(context, &authority, &options.authority.manifest, &manifest)?;
         if let Some(warning) = describe_stranded_tickets(previous, &manifest) {
             context.output.print_warning(warning);
         }
-    } else if options.change_roster || !(options.first_version || is_new) {
+    } else if options.roster.change_roster || !(options.first_version || is_new) {
         // Version 1 has `roster_generation` 0, in which empty roster nodes serve without reporting a data loss.
         return Err(failure!(
             InvalidInput,
@@ -121,6 +121,7 @@ fn sign_manifest(context: &Context, options: &SignOptions) -> Result<()> {
             options.authority.manifest
         ));
     }
+    authority.amends_roster_change = options.roster.amend;
     let manifest = authority.sign_manifest(manifest)?;
     if marker.is_valid()
         && let Err(cause) = std::fs::remove_file(&marker.path)

@@ -1,32 +1,9 @@
-//! What `manifest sign` checks before a change of nodes.
+//! What `manifest sign` checks before a change of relays.
 
 use std::collections::HashSet;
 
-use anyhow::Result;
 use blindrelay_client::RelayBudget;
 use blindrelay_proto::{HostName, Manifest, NodeEndpoint, Reachable, RelayEntry};
-
-use crate::context::Context;
-use crate::failure::failure;
-
-/// Refuses a change of the roster unless `is_allowed`, and warns if it can lose removals.
-pub fn check_roster_change(context: &Context, previous: &Manifest, next: &Manifest, is_allowed: bool) -> Result<()> {
-    let [previous_keys, next_keys] =
-        [previous, next].map(|manifest| manifest.roster.iter().map(|node| node.signing_key).collect::<Vec<_>>());
-    if previous_keys != next_keys && !is_allowed {
-        return Err(failure!(
-            InvalidInput,
-            "the roster nodes' keys, number or order differ from the previous manifest; follow \"Roster\" in \
-             docs/operations.md, then pass --change-roster"
-        ));
-    }
-    if previous_keys.iter().filter(|key| next_keys.contains(key)).count() <= previous_keys.len() / 2 {
-        context.output.print_warning(
-            "no majority of the previous roster nodes remains, so removed subscribers may be able to watch again",
-        );
-    }
-    Ok(())
-}
 
 /// Returns whether a relay of `manifest` has the port of the bootstrap name `name`.
 fn has_relay_port(manifest: &Manifest, name: &HostName) -> bool {

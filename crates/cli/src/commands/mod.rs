@@ -16,5 +16,6 @@ pub mod manifest;
 mod manifest_change;
 mod manifest_push;
 pub mod organization;
+mod roster_change;
 pub mod status;
 pub mod subscriber;

@@ -2,6 +2,7 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 
 use blindrelay_net::process::Signal;
 
+use crate::recovery::{issue_ticket, remove_subscriber};
 use crate::support::{BINARY, Cluster, Node, Port, Process, Workspace, wait_until};
 
 #[test]
@@ -73,6 +74,7 @@ fn removal_survives_the_replacement_of_every_roster_node() {
         cluster.roster[index] = Node::new("roster", Ipv4Addr::LOCALHOST.into());
         cluster.write_hosts();
         cluster.assert_failure("manifest sign hosts.txt", 2, "--change-roster");
+        cluster.assert_failure("manifest sign hosts.txt --change-roster --amend", 2, "omit --amend");
         cluster.run_command("manifest sign hosts.txt --change-roster");
         cluster.copy_manifest(&cluster.roster[index]);
         cluster.roster[index].start_process("");
@@ -85,22 +87,28 @@ fn removal_survives_the_replacement_of_every_roster_node() {
 
     cluster.roster.truncate(1);
     cluster.write_hosts();
-    let (_, process) = cluster.run_to_exit("manifest sign hosts.txt --change-roster");
+    let (exit_code, process) = cluster.run_to_exit("manifest sign hosts.txt --change-roster --assume-committed");
+    assert_eq!(exit_code, 0);
     assert!(process.get_stderr().contains("no majority of the previous roster nodes remains"));
 }
 
-/// Replaces a dead roster node, first with a wrong key that no node ever applies.
-fn correct_roster_change(restores_manifest: bool) {
+/// Replaces a dead roster node, first with a wrong key. `sign_correction` gets the manifest from before both changes.
+fn correct_roster_change(is_pushed: bool, sign_correction: impl Fn(&Cluster, &str)) {
     let mut cluster = Cluster::start(1, 3);
+    issue_ticket(&cluster, "add", "ada");
+    remove_subscriber(&cluster, "ada");
     let original = cluster.read_file("manifest");
-    for _ in 0..2 {
-        if restores_manifest {
-            cluster.write_file("manifest", &original);
-        }
+    let replace_node = |cluster: &mut Cluster| {
         cluster.roster[2] = Node::new("roster", Ipv4Addr::LOCALHOST.into());
         cluster.write_hosts();
-        cluster.run_command("manifest sign hosts.txt --change-roster");
+    };
+    replace_node(&mut cluster);
+    cluster.run_command("manifest sign hosts.txt --change-roster");
+    if is_pushed {
+        assert_eq!(cluster.run_to_exit("manifest push").0, 3);
     }
+    replace_node(&mut cluster);
+    sign_correction(&cluster, &original);
     cluster.copy_manifest(&cluster.roster[2]);
     cluster.roster[2].start_process("");
     cluster.run_to_exit("manifest push");
@@ -108,17 +116,27 @@ fn correct_roster_change(restores_manifest: bool) {
         assert!(!status.to_string().contains("data-loss"), "the roster reports a data loss");
         status["healthy"] == true
     });
+    assert_eq!(cluster.list_states(), ["ada@example.org removed"]);
 }
 
 #[test]
 fn roster_change_is_corrected_from_the_manifest_in_service() {
-    correct_roster_change(true);
+    correct_roster_change(false, |cluster, original| {
+        cluster.write_file("manifest", original);
+        cluster.run_command("manifest sign hosts.txt --change-roster");
+    });
 }
 
 #[test]
-#[should_panic(expected = "the roster reports a data loss")]
-fn roster_change_is_corrected_by_a_second_signature() {
-    correct_roster_change(false);
+fn second_roster_change_is_refused_until_it_amends_the_first() {
+    for is_pushed in [false, true] {
+        correct_roster_change(is_pushed, |cluster, _| {
+            let manifest = cluster.read_file("manifest");
+            cluster.assert_failure("manifest sign hosts.txt --change-roster", 3, "--amend");
+            assert_eq!(cluster.read_file("manifest"), manifest);
+            cluster.run_command("manifest sign hosts.txt --change-roster --amend");
+        });
+    }
 }
 
 #[test]

@@ -94,7 +94,7 @@ fn roster_whose_nodes_were_all_replaced_without_a_recovery_does_not_serve() {
     for index in 0..3 {
         cluster.roster[index] = Node::new("roster", Ipv4Addr::LOCALHOST.into());
         cluster.write_hosts();
-        cluster.run_command("manifest sign hosts.txt --change-roster");
+        cluster.run_command("manifest sign hosts.txt --change-roster --assume-committed");
     }
     for index in 0..3 {
         cluster.copy_manifest(&cluster.roster[index]);

@@ -181,6 +181,18 @@ impl Admin {
         Ok(ClusterStatus { relays: relays?, roster: roster? })
     }
 
+    /// Returns for each roster node whether it answers, and serves after the latest roster change of [`trust`](Self::trust).
+    pub async fn check_roster_change(&self) -> Result<Vec<bool>, AdminError> {
+        // A node that has another manifest sends it before its status.
+        let reports = self.roster.get_status(self.timeout, None).await?;
+        let received_generation = self.roster.get_received_manifest().await?.map(|manifest| manifest.roster_generation);
+        let is_current = received_generation >= self.trust.manifest().map(|manifest| manifest.roster_generation);
+        let has_committed = |status: RosterStatus| {
+            status.is_serving && (is_current || status.manifest.hash() == self.trust.manifest_id().hash())
+        };
+        Ok(reports.iter().map(|report| report.status.is_some_and(has_committed)).collect())
+    }
+
     /// Gives the manifest of [`trust`](Self::trust) to every node that it lists. Returns their states afterwards.
     /// A node has confirmed it if its `manifest` and `stored_manifest` equal [`Trust::manifest_id`].
     pub async fn push_manifest(&self) -> Result<ClusterStatus, AdminError> {
