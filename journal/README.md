@@ -20,6 +20,7 @@ of its time, and its figures are not updated. The [docs](../README.md#documentat
 | [roster](roster.md) | Max-registers without a leader, as of format version 1 |
 | [roster-history](roster-history.md) | Why a publisher's start does not depend on earlier removals |
 | [roster-data-loss](roster-data-loss.md) | Detecting lost databases |
+| [readmission-order](readmission-order.md) | A hybrid logical clock for readmissions and removals |
 | [power-loss](power-loss.md) | The roster under power loss on separate machines |
 | [manifests](manifests.md) | Forks, distribution and bootstrap names |
 | [subscriber-lists](subscriber-lists.md) | Why the roster decides, and how local lists are written |
@@ -123,7 +124,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-certificate-outside-validity](bug-certificate-outside-validity.md) | A gateway replaced a valid certificate with an unusable one |
 | [bug-commented-host-is-signed](bug-commented-host-is-signed.md) | A host that was commented out was signed into the manifest |
 | [bug-confirmation-shows-void-ticket](bug-confirmation-shows-void-ticket.md) | After `sync --yes`, a void ticket of 0.1.0 was shown as active |
-| [bug-corrected-roster-change](bug-corrected-roster-change.md) | Correcting a roster change counts as a data loss (open) |
+| [bug-corrected-roster-change](bug-corrected-roster-change.md) | Correcting a roster change counted as a data loss |
 | [bug-distant-devices](bug-distant-devices.md) | Distant devices exceeded a ticket's limit |
 | [bug-drain-loses-distant-frames](bug-drain-loses-distant-frames.md) | A drained relay lost a distant call party's frames |
 | [bug-expired-manifest-alerts](bug-expired-manifest-alerts.md) | An expired manifest was reported as an outage of the nodes |
