@@ -1,9 +1,14 @@
 //! The rate that `Bitrate` events state. journal/bug-bitrate-loses-video.md has the measurements behind the constants.
 
+mod throughput;
+
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use blindrelay_proto::{BitrateEstimator, Instant};
+use blindrelay_transport::LinkStatus;
+
+use self::throughput::{LinkTotals, ThroughputMeter};
 
 /// The share of a bottleneck for sealed frames. The rest covers bundle headers, partly filled packets and keyframes.
 const MAX_UTILIZATION: f64 = 0.8;
@@ -22,11 +27,20 @@ const RATE_RESOLUTION: f64 = 1.02;
 /// A stall or a move lowers the rate for less than this. So if a path has been wide for this long, the rates of its
 /// next fall are forgotten after this long, and only a lasting bottleneck slows the growth.
 const TRANSIENT_DURATION: Duration = Duration::from_secs(5);
+/// Only traffic above a path's rate reveals it. So that an encoder can grow, each estimate after the first may exceed the
+/// highest measured throughput by this factor, as in TCP's slow start.
+const MAX_PROBE_RATIO: f64 = 2.0;
+/// Without a bottleneck the estimate exceeds the link's rate by this factor, because only media that fills it raises it.
+const FILL_RATIO: f64 = 1.1;
 
 /// Derives from a path's rate the payload that an encoder can send without losing video. Rates are in bytes per second.
 #[derive(Default)]
 pub struct EncoderRate {
     overhead: BitrateEstimator,
+    /// `None` before the first frame.
+    throughput: Option<ThroughputMeter>,
+    /// The highest rate of sealed frames that has reached a relay.
+    max_throughput: Option<f64>,
     /// The path's rates within `HISTORY_DURATION` that no later one is below, with the time when each last applied.
     min_rates: VecDeque<(Instant, f64)>,
     /// When the path last showed a bottleneck.
@@ -40,6 +54,7 @@ impl EncoderRate {
     /// Counts a frame to which padding and sealing have added `overhead_length` bytes.
     pub fn record_frame(&mut self, now: Instant, overhead_length: usize) {
         self.overhead.record_frame(now, overhead_length);
+        self.throughput.get_or_insert_default();
     }
 
     /// Forgets the rates of the previous path.
@@ -47,9 +62,26 @@ impl EncoderRate {
         self.min_rates.clear();
     }
 
+    /// Returns the payload rate for a path that begins with the link of `status`, or `None` until its throughput has been
+    /// measured. `path_rate` and `max_rate` are those of `follow_path_rate`.
+    pub fn update_rate(&mut self, now: Instant, status: &LinkStatus, path_rate: f64, max_rate: f64) -> Option<f64> {
+        let rate = self.follow_path_rate(now, path_rate, status.is_rate_measured, max_rate);
+        let probe_ratio = if self.max_throughput.is_some() { MAX_PROBE_RATIO } else { 1.0 };
+        if let Some(wire_rate) = self.throughput.as_mut()?.measure_rate(LinkTotals::new(now, status)) {
+            let throughput = wire_rate * status.get_media_rate() / status.rate;
+            let previous = self.max_throughput.unwrap_or_default();
+            // A fall soon after the traffic has grown is a bottleneck, and not a stall.
+            if throughput > previous * RATE_RESOLUTION {
+                self.wide_since = None;
+            }
+            self.max_throughput = Some(throughput.max(previous));
+        }
+        Some(rate.min(self.get_payload_rate(self.max_throughput?, 1.0) * probe_ratio))
+    }
+
     /// Records `path_rate`, which `is_measured` if it is known to be near a bottleneck. Returns the payload rate of at
     /// most `max_rate` of it. `max_rate` does not affect later results.
-    pub fn update_rate(&mut self, now: Instant, path_rate: f64, is_measured: bool, max_rate: f64) -> f64 {
+    fn follow_path_rate(&mut self, now: Instant, path_rate: f64, is_measured: bool, max_rate: f64) -> f64 {
         if self.reset_time.take_if(|time| now >= *time).is_some() {
             self.clear_history();
             self.bottleneck_time = None;
@@ -76,12 +108,17 @@ impl EncoderRate {
         while self.min_rates.pop_front_if(|(time, _)| *time + HISTORY_DURATION < now).is_some() {}
         let get_limit = |(time, rate): &(Instant, f64)| rate * ((now - *time).as_secs_f64() / GROWTH_S).powi(2).exp2();
         let rate = self.min_rates.iter().map(get_limit).fold(max_rate, f64::min);
-        // Without a bottleneck the link's rate is a lower bound, which grows only when the media fills it.
+        // Without a bottleneck the link's rate is a lower bound.
         if self.bottleneck_time.is_none_or(|time| time + HISTORY_DURATION < now) {
-            return rate;
+            return rate * FILL_RATIO;
         }
+        self.get_payload_rate(rate, MAX_UTILIZATION)
+    }
+
+    /// Returns the payload rate of sealed frames that fill the share `utilization` of `rate`.
+    fn get_payload_rate(&self, rate: f64, utilization: f64) -> f64 {
         let overhead_rate = f64::from(self.overhead.get_kbps()) * 125.0;
-        (rate * MAX_UTILIZATION - overhead_rate).max(rate * MIN_PAYLOAD_SHARE)
+        (rate * utilization - overhead_rate).max(rate * MIN_PAYLOAD_SHARE)
     }
 }
 
@@ -92,10 +129,11 @@ fn only_a_lasting_fall_of_a_wide_path_slows_the_growth() {
         for time_ms in (0..15_000 + fall_duration_ms).step_by(100) {
             let is_low = (10_000..10_000 + fall_duration_ms).contains(&time_ms);
             let path_rate = if is_low { 20_000.0 } else { 1e6 };
-            rate = encoder_rate.update_rate(Instant::from_micros(time_ms * 1000), path_rate, is_low, f64::INFINITY);
+            rate =
+                encoder_rate.follow_path_rate(Instant::from_micros(time_ms * 1000), path_rate, is_low, f64::INFINITY);
         }
         rate
     };
-    assert_eq!(get_final_rate(1500), 1e6);
+    assert_eq!(get_final_rate(1500), 1e6 * FILL_RATIO);
     assert!(get_final_rate(8000) < 40_000.0);
 }

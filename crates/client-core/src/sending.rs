@@ -86,8 +86,10 @@ impl Outgoing {
         link.and_then(|link| self.fanout.get_backlog(now, link, extra_length, &connection.endpoint)).unwrap_or_default()
     }
 
-    /// Returns the bits per second to report for an estimate of `rate` bytes per second, if it has changed enough.
-    pub fn update_bitrate(&mut self, now: Instant, rate: f64) -> Option<u64> {
+    /// Returns the bits per second to report for an estimate of `rate` bytes per second, if there is one and it has
+    /// changed enough.
+    pub fn update_bitrate(&mut self, now: Instant, rate: Option<f64>) -> Option<u64> {
+        let rate = rate?;
         let has_changed =
             rate > self.reported_rate * BITRATE_REPORT_RATIO || rate * BITRATE_REPORT_RATIO < self.reported_rate;
         (has_changed && now >= self.next_rate_report).then(|| {

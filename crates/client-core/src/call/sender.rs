@@ -312,7 +312,7 @@ impl MediaSender {
         let status = connection.endpoint.get_status(self.link?)?;
         // While the link is congested, `path_rate` follows the offered rate down, far below what the link carries.
         let link_rate = status.get_media_rate().min(self.peer_rate?);
-        let rate = self.encoder_rate.update_rate(now, link_rate, status.is_rate_measured, path_rate);
+        let rate = self.encoder_rate.update_rate(now, &status, link_rate, path_rate);
         self.outgoing.update_bitrate(now, rate)
     }
 

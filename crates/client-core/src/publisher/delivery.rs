@@ -170,10 +170,10 @@ impl DeliveryTracker {
     }
 
     /// Returns the payload bytes per second for a link with `status`. On a saturated uplink the confirmed rate limits them.
-    pub fn estimate_rate(&mut self, now: Instant, status: &LinkStatus) -> f64 {
+    pub fn estimate_rate(&mut self, now: Instant, status: &LinkStatus) -> Option<f64> {
         let is_saturated = now < self.saturation_end;
         let max_rate = if is_saturated { self.confirmed_length / self.confirmed_duration_s } else { f64::INFINITY };
-        self.encoder_rate.update_rate(now, status.get_media_rate(), status.is_rate_measured, max_rate)
+        self.encoder_rate.update_rate(now, status, status.get_media_rate(), max_rate)
     }
 
     pub fn has_unconfirmed_end(&self) -> bool {

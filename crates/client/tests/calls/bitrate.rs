@@ -110,6 +110,16 @@ fn later_bitrates_stay_below_the_rate_of_a_token_bucket() {
     }
 }
 
+/// The encoder starts at 200 kbit/s.
+#[test]
+fn first_bitrate_is_the_measured_throughput() {
+    for bottleneck in [Bottleneck::Link, Bottleneck::UplinkShaper(16_000), Bottleneck::DownlinkShaper(16_000)] {
+        let outcome = run_call(bottleneck, 500, 1, 1);
+        let is_bounded = outcome.bitrates.iter().all(|(_, kbps)| *kbps <= 2 * 500);
+        assert!((150..=250).contains(&outcome.bitrates[0].1) && is_bounded, "{bottleneck:?}: {outcome:?}");
+    }
+}
+
 #[test]
 fn bitrate_grows_on_a_wide_link() {
     for keyframe_ratio in [1, 5] {

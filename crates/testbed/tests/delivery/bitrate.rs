@@ -50,10 +50,11 @@ fn later_bitrates_stay_near_the_rate_of_a_token_bucket() {
 }
 
 #[test]
-#[should_panic(expected = "the first bitrate is")]
 fn first_bitrate_fits_the_uplink() {
-    let kbps = list_bitrates(16_000.0, 1)[0];
-    assert!(kbps <= UPLINK_KBPS, "the first bitrate is {kbps} kbit/s");
+    for (bucket_bytes, seed) in [(16_000.0, 1), (16_000.0, 2), (64_000.0, 1), (64_000.0, 2)] {
+        let kbps = list_bitrates(bucket_bytes, seed)[0];
+        assert!((UPLINK_KBPS / 4..=UPLINK_KBPS).contains(&kbps), "the first bitrate is {kbps} kbit/s");
+    }
 }
 
 /// Sends 60 s of live audio and video whose payloads add up to the last event. Returns the percentage of the pictures
