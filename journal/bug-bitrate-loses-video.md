@@ -46,4 +46,4 @@ A model tester of the fix found that the slow growth also followed a stall of 1.
 
 **Open.** Behind a bucket of many packets the link's own rate is too high, and the event grows until the shaper overflows again. With
 real processes, 497 to 536 of 750 pictures arrive in 30 s. `large_keyframes_at_the_reported_rate_fit_a_token_bucket` is expected to
-fail. So is `first_bitrate_fits_the_uplink`: the first event is still a guess.
+fail.
