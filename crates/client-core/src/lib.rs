@@ -6,7 +6,6 @@
 mod bitrate;
 mod call;
 pub mod driver;
-mod manifest_download;
 mod publisher;
 mod relay_connection;
 mod relay_subset;

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use blindrelay_proto::manifest_fetch::LinkFetcher;
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::timeouts::MAX_RESUME_DURATION;
 use blindrelay_proto::{Entropy, Identity, Instant, Node, Now, StreamId, Trust, TrustError};
@@ -13,7 +14,6 @@ use blindrelay_session::{Candidate, FailoverReason, LinkRole, RelaySelector, Sel
 use blindrelay_transport::{Endpoint, EndpointConfig, Event, Flow, LinkId};
 use bytes::Bytes;
 
-use crate::manifest_download::ManifestDownload;
 use crate::relay_subset::{RANKED_LINK_COUNT, select_relay_subset};
 use crate::supply_probe::SupplyProbe;
 
@@ -80,7 +80,7 @@ pub struct RelayConnection {
     leading_index: Option<usize>,
     supply_probe: SupplyProbe,
     has_merged_trust: bool,
-    manifest_download: ManifestDownload,
+    manifest_fetcher: LinkFetcher<LinkId>,
     membership: Membership,
     /// The links on which the relay has accepted the hello.
     welcomed_links: Vec<LinkId>,
@@ -106,7 +106,7 @@ impl RelayConnection {
             leading_index: None,
             supply_probe: SupplyProbe::default(),
             has_merged_trust: false,
-            manifest_download: ManifestDownload::default(),
+            manifest_fetcher: LinkFetcher::default(),
             membership,
             welcomed_links: Vec::new(),
             last_served: None,
@@ -230,13 +230,20 @@ impl RelayConnection {
         if let Some(time) = self.selector.get_refusal_time().filter(is_new) {
             self.last_refusal = Some((RelayFault::Full, time));
         }
-        if let Some((link, request)) = self.manifest_download.poll_request(now, self.trust.manifest_id()) {
-            self.endpoint.send(link, &request);
+    }
+
+    /// Sends the request for chunks that is due, and returns whether a download has changed the manifests.
+    fn advance_manifest_fetcher(&mut self, now: Now) -> bool {
+        let previous_id = self.trust.manifest_id();
+        if let Some((link, indexes)) = self.manifest_fetcher.advance(now, &mut self.trust, self.endpoint.counters_mut())
+        {
+            self.endpoint.send(link, &Message::ManifestChunkRequest(indexes));
         }
+        self.trust.manifest_id() != previous_id
     }
 
     pub fn close(&mut self) {
-        self.manifest_download = ManifestDownload::default();
+        self.manifest_fetcher = LinkFetcher::default();
         self.selector.close(&mut self.endpoint);
         self.endpoint.close_all();
     }
@@ -245,7 +252,7 @@ impl RelayConnection {
         find_earliest([
             self.endpoint.poll_timeout(),
             self.selector.poll_timeout(),
-            self.manifest_download.poll_timeout(),
+            self.manifest_fetcher.poll_timeout(),
         ])
     }
 
@@ -253,7 +260,7 @@ impl RelayConnection {
         if self.pending_event.is_some() {
             return self.pending_event.take();
         }
-        if std::mem::take(&mut self.has_merged_trust) {
+        if std::mem::take(&mut self.has_merged_trust) || self.advance_manifest_fetcher(now) {
             return Some(ConnectionEvent::ManifestChanged);
         }
         loop {
@@ -274,7 +281,7 @@ impl RelayConnection {
                 }
                 Some(SelectorEvent::Released(link)) => {
                     self.welcomed_links.retain(|welcomed_link| *welcomed_link != link);
-                    self.manifest_download.remove_link(link);
+                    self.manifest_fetcher.remove_link(link);
                     return Some(ConnectionEvent::Released(link));
                 }
                 None => {}
@@ -288,7 +295,7 @@ impl RelayConnection {
                     Some(ConnectionEvent::Foreign(event))
                 }
                 Event::Message { link, flow: Flow::Media, payload } => {
-                    self.manifest_download.handle_media(now.instant);
+                    self.manifest_fetcher.handle_media(now.instant);
                     Some(ConnectionEvent::Bundle(link, payload))
                 }
                 Event::Message { link, payload, .. } => {
@@ -315,26 +322,21 @@ impl RelayConnection {
         }
     }
 
-    fn handle_manifest_result(&mut self, result: Result<bool, TrustError>) -> Option<ConnectionEvent> {
-        let has_changed = result.inspect_err(|_| self.endpoint.counters_mut().increment("invalid_manifest")).ok()?;
-        has_changed.then_some(ConnectionEvent::ManifestChanged)
-    }
-
     fn handle_message(&mut self, now: Now, link: LinkId, message: Message) -> Option<ConnectionEvent> {
         match message {
             Message::Manifest(manifest) => {
                 let result = self.trust.update_manifest(manifest, now.wall);
-                self.handle_manifest_result(result)
+                let has_changed =
+                    result.inspect_err(|_| self.endpoint.counters_mut().increment("invalid_manifest")).ok()?;
+                has_changed.then_some(ConnectionEvent::ManifestChanged)
             }
-            Message::ManifestOffer(id) => {
-                self.manifest_download.handle_offer(now.instant, link, id);
+            Message::ManifestOffer(offer) => {
+                self.manifest_fetcher.handle_offer(now.instant, link, offer, self.endpoint.counters_mut());
                 None
             }
-            Message::ManifestChunk { id, total_length, offset, bytes } => {
-                let encoded =
-                    self.manifest_download.handle_chunk(now.instant, link, (id, total_length), offset, &bytes)?;
-                let result = self.trust.update_from_encoded(&encoded, now.wall);
-                self.handle_manifest_result(result)
+            Message::ManifestChunk(chunk) => {
+                self.manifest_fetcher.handle_chunk(now.instant, link, chunk, self.endpoint.counters_mut());
+                None
             }
             Message::Refusal { refusal, retry_after_ms } => {
                 self.selector.handle_refusal(now.instant, link, refusal, retry_after_ms, &mut self.endpoint);

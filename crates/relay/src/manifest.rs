@@ -1,5 +1,6 @@
 //! How a relay gives its manifests to the peers that it has admitted.
 
+use blindrelay_proto::manifest_fetch::ManifestOffer;
 use blindrelay_proto::{ManifestId, Trust};
 use blindrelay_session::message::Message;
 use bytes::Bytes;
@@ -8,7 +9,6 @@ use crate::admission::PeerRole;
 
 /// Manifests up to this length, about 100 relays, take at most 0.2 s of a 300 kbit/s link.
 const MAX_UNSOLICITED_LENGTH: usize = 8192;
-const MAX_CHUNK_LENGTH: usize = 16 * 1024;
 
 /// The encoded messages that bring a peer up to date.
 pub struct ManifestMessages {
@@ -23,7 +23,11 @@ impl ManifestMessages {
         let id = trust.manifest_id();
         let manifests = trust.signed_manifests().iter().map(|manifest| Message::Manifest(manifest.clone()).encode());
         let is_long = trust.encoded_manifests().len() > MAX_UNSOLICITED_LENGTH;
-        Self { id, manifests: manifests.collect(), offer: is_long.then(|| [Message::ManifestOffer(id).encode()]) }
+        Self {
+            id,
+            manifests: manifests.collect(),
+            offer: is_long.then(|| [Message::ManifestOffer(ManifestOffer::new(trust)).encode()]),
+        }
     }
 
     /// Returns the messages for a peer of `role` that has `peer_manifest`.
@@ -34,12 +38,4 @@ impl ManifestMessages {
             _ => &self.manifests,
         }
     }
-}
-
-/// Returns the answer to a [`Message::ManifestChunkRequest`]. It has no bytes if `offset` is beyond the end.
-pub fn create_chunk(trust: &Trust, offset: u32, length: u16) -> Message {
-    let encoded = trust.encoded_manifests();
-    let rest = encoded.get(offset as usize..).unwrap_or_default();
-    let bytes = Bytes::copy_from_slice(&rest[..rest.len().min(length.into()).min(MAX_CHUNK_LENGTH)]);
-    Message::ManifestChunk { id: trust.manifest_id(), total_length: encoded.len() as u32, offset, bytes }
 }

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use blindrelay_proto::manifest_fetch::ManifestResponder;
+use blindrelay_proto::manifest_fetch::{MAX_REQUESTED_CHUNK_COUNT, ManifestChunk, ManifestResponder};
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{
     Entropy, ExchangeKey, Identity, Instant, Manifest, ManifestId, Node, Now, Outbox, Signed, StreamId, Trust,
@@ -29,7 +29,7 @@ use crate::admission::{Grant, PeerRole};
 use crate::broadcast::Broadcast;
 use crate::capacity::Capacity;
 use crate::line::{CallLoad, Line};
-use crate::manifest::{ManifestMessages, create_chunk};
+use crate::manifest::ManifestMessages;
 
 /// Limits of one worker.
 const MAX_NON_VIEWER_LINK_COUNT: usize = 32_768;
@@ -368,8 +368,11 @@ impl RelayNode {
             // It may be a message of a later release. A link without a hello still times out.
             (_, None) => {}
             (None, _) => self.refuse_link(link, TrustError::Unauthorized.into()),
-            (Some(_), Some(Message::ManifestChunkRequest { offset, length })) => {
-                self.endpoint.send(link, &create_chunk(&self.config.trust, offset, length));
+            (Some(_), Some(Message::ManifestChunkRequest(indexes))) => {
+                for index in indexes.into_iter().take(MAX_REQUESTED_CHUNK_COUNT) {
+                    self.endpoint
+                        .send(link, &Message::ManifestChunk(ManifestChunk::new(&self.config.trust, Some(index))));
+                }
             }
             (Some(_), Some(Message::Manifest(manifest))) => {
                 if self.update_manifest(now, manifest).is_err() {

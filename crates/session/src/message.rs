@@ -2,6 +2,7 @@
 
 use blindrelay_proto::clock_proof::{ClockNonce, ClockProof};
 use blindrelay_proto::key_update::KeyCursor;
+use blindrelay_proto::manifest_fetch::{ManifestChunk, ManifestOffer};
 use blindrelay_proto::{
     Bundle, Credential, Delegated, ExchangeKey, Identity, Incarnation, Manifest, ManifestId, Pass, Route, Signature,
     Signed, StreamHeader, StreamId, Ticket, Trust, TrustError, UnixTime, VerifyingKey, codec,
@@ -97,11 +98,11 @@ pub enum Message {
     /// The receiver may send joins until it has sent `limit` on this link.
     JoinCredit { limit: u64 },
     /// Sent to a viewer or call party in place of manifests that are too long to send at once.
-    ManifestOffer(ManifestId),
-    /// Asks for up to `length` bytes of the relay's encoded manifests.
-    ManifestChunkRequest { offset: u32, length: u16 },
-    /// The answer to such a request.
-    ManifestChunk { id: ManifestId, total_length: u32, offset: u32, bytes: Bytes },
+    ManifestOffer(ManifestOffer),
+    /// Asks for the chunks of the relay's encoded manifests at these indexes.
+    ManifestChunkRequest(Vec<u16>),
+    /// The answer for one index.
+    ManifestChunk(ManifestChunk),
     /// A relay with many streams asks a publisher for bundles of at least this duration. 0 withdraws the request.
     SetBundleInterval { interval_ms: u16 },
     /// Asks the relay to keep this link open without a hello, so that a failover needs no handshake.
@@ -379,7 +380,7 @@ pub trait MessageEndpoint {
 
 impl MessageEndpoint for Endpoint {
     fn send(&mut self, link: LinkId, message: &Message) {
-        let flow = if matches!(message, Message::KeyUpdate(_) | Message::Manifest(_) | Message::ManifestChunk { .. }) {
+        let flow = if matches!(message, Message::KeyUpdate(_) | Message::Manifest(_) | Message::ManifestChunk(_)) {
             Flow::Bulk
         } else {
             Flow::Control

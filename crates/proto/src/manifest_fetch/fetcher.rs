@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use super::downloads::{Download, Downloads};
 use super::{Cipher, PROBE_LENGTH, REQUEST_TYPE, RESPONSE_TYPE, Request, Response, Token};
 use crate::node::MAX_DATAGRAM_LENGTH;
 use crate::time::find_earliest;
@@ -13,13 +14,8 @@ use crate::{Counters, Entropy, Instant, ManifestId, Node, Now, Outbox, Trust, Un
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// A source is dropped after this long without a useful response.
 const SOURCE_TIMEOUT: Duration = Duration::from_millis(1500);
-/// A source has this long before another one with the same manifests is asked too, since it may be slow on purpose.
-/// The time doubles with each download of those manifests that is under way.
-const EXCLUSIVE_DURATION: Duration = Duration::from_secs(3);
 /// The most unanswered requests for chunks at one source.
 const WINDOW_CHUNK_COUNT: usize = 32;
-/// The longest download, about 4.6 MB: several manifests of 10,000 relays.
-const MAX_CHUNK_COUNT: u16 = 4096;
 const MAX_SOURCE_COUNT: usize = 64;
 
 /// Asks relays which manifests they have, and downloads and verifies those that its [`Trust`] lacks.
@@ -30,6 +26,7 @@ pub struct ManifestFetcher {
     cipher: Cipher,
     entropy: Entropy,
     sources: BTreeMap<Token, Source>,
+    downloads: Downloads<Token>,
     source_timeout: Duration,
     /// Present if the owner offers its manifests.
     node_port: Option<u16>,
@@ -41,49 +38,9 @@ pub struct ManifestFetcher {
 
 struct Source {
     address: SocketAddr,
-    /// When the source is dropped unless it makes progress.
-    deadline: Instant,
-    /// Until when its download keeps others queued. Only its first download sets this.
-    exclusive_until: Option<Instant>,
-    state: SourceState,
-}
-
-enum SourceState {
-    Probing {
-        next_request: Instant,
-    },
-    /// Another source is delivering the same manifests.
-    Queued(Download),
-    Downloading(Download),
-}
-
-struct Download {
-    id: ManifestId,
-    chunk_count: u16,
-    chunks: BTreeMap<u16, Vec<u8>>,
-    /// When each unanswered request is repeated.
-    retry_times: BTreeMap<u16, Instant>,
-    next_index: u16,
-}
-
-impl Download {
-    fn can_open_window(&self) -> bool {
-        self.next_index < self.chunk_count && self.retry_times.len() < WINDOW_CHUNK_COUNT
-    }
-
-    /// Returns the chunks to request at `now`.
-    fn take_due_indexes(&mut self, now: Instant) -> Vec<u16> {
-        while self.can_open_window() {
-            self.retry_times.insert(self.next_index, now);
-            self.next_index += 1;
-        }
-        let mut indexes = Vec::new();
-        for (index, retry_time) in self.retry_times.iter_mut().filter(|(_, retry_time)| **retry_time <= now) {
-            *retry_time = now + RETRY_INTERVAL;
-            indexes.push(*index);
-        }
-        indexes
-    }
+    added_at: Instant,
+    /// When the request for its offer is repeated, or `None` once it has a download.
+    next_probe: Option<Instant>,
 }
 
 impl ManifestFetcher {
@@ -95,6 +52,7 @@ impl ManifestFetcher {
             cipher,
             entropy,
             sources: BTreeMap::new(),
+            downloads: Downloads::default(),
             source_timeout: SOURCE_TIMEOUT,
             node_port: None,
             answer_count: 0,
@@ -124,8 +82,7 @@ impl ManifestFetcher {
         if self.sources.len() == MAX_SOURCE_COUNT {
             self.counters.increment("manifest_source_limit");
         } else if self.sources.values().all(|source| source.address != address) {
-            let state = SourceState::Probing { next_request: now };
-            let source = Source { address, deadline: now + self.source_timeout, exclusive_until: None, state };
+            let source = Source { address, added_at: now, next_probe: Some(now) };
             self.sources.insert(self.entropy.generate_array(), source);
         }
     }
@@ -153,7 +110,7 @@ impl ManifestFetcher {
 
     /// Returns whether a source has something new and is delivering it.
     pub fn is_downloading(&self) -> bool {
-        self.sources.values().any(|source| matches!(source.state, SourceState::Downloading(_)))
+        !self.downloads.by_source.is_empty()
     }
 
     /// Returns the number of sources that have delivered their manifests or had nothing new.
@@ -178,79 +135,28 @@ impl ManifestFetcher {
         &self.counters
     }
 
-    fn handle_response(&mut self, now: Instant, response: Response<'_>) {
-        let Some(source) = self.sources.get_mut(&response.token) else { return };
-        match (&mut source.state, response.chunk_index) {
-            (SourceState::Probing { .. }, None) if response.chunk_count > MAX_CHUNK_COUNT => {
-                self.counters.increment("manifest_too_long");
-                self.sources.remove(&response.token);
-            }
-            (SourceState::Probing { .. }, None) => {
-                source.state = SourceState::Queued(Download {
-                    id: response.id,
-                    chunk_count: response.chunk_count,
-                    chunks: BTreeMap::new(),
-                    retry_times: BTreeMap::new(),
-                    next_index: 0,
-                });
-            }
-            (SourceState::Downloading(download), Some(_)) if download.id != response.id => {
-                source.state = SourceState::Probing { next_request: now };
-            }
-            (SourceState::Downloading(download), Some(index)) if download.retry_times.contains_key(&index) => {
-                download.retry_times.remove(&index);
-                download.chunks.insert(index, response.chunk.to_vec());
-                source.deadline = now + self.source_timeout;
-                if download.chunks.len() == usize::from(download.chunk_count) {
-                    let bytes: Vec<u8> = download.chunks.values().flatten().copied().collect();
-                    let address = source.address;
-                    self.sources.remove(&response.token);
-                    match self.trust.update_from_encoded(&bytes, UnixTime(0)) {
-                        Ok(_) => self.record_answer(address, response.id),
-                        Err(_) => self.counters.increment("invalid_manifest"),
-                    }
-                }
-            }
-            // The response to a request that was repeated.
-            _ => {}
+    fn handle_response(&mut self, now: Instant, Response { token, chunk }: Response) {
+        if let Some(source) = self.sources.get_mut(&token) {
+            source.next_probe = None;
+            self.downloads.handle_chunk(now, token, chunk, &mut self.counters);
+            self.update_downloads(now);
         }
     }
 
-    /// Drops the sources that have timed out or have nothing new, and starts one download for each distinct identifier.
-    fn update_sources(&mut self, now: Instant) {
-        let mut active_ids = Vec::new();
-        let mut exclusive_ids = Vec::new();
-        for (token, source) in std::mem::take(&mut self.sources) {
-            match &source.state {
-                SourceState::Queued(download) | SourceState::Downloading(download)
-                    if !self.trust.needs_download(download.id) =>
-                {
-                    self.record_answer(source.address, download.id);
-                    continue;
-                }
-                SourceState::Probing { .. } | SourceState::Downloading(_) if now >= source.deadline => continue,
-                SourceState::Downloading(download) => {
-                    active_ids.push(download.id);
-                    exclusive_ids.extend((Some(now) < source.exclusive_until).then_some(download.id));
-                }
-                _ => {}
-            }
-            self.sources.insert(token, source);
+    /// Advances the downloads, and drops the sources of those that have ended.
+    fn update_downloads(&mut self, now: Instant) {
+        for (token, id) in self.downloads.advance(now, &mut self.trust, UnixTime(0), &mut self.counters) {
+            self.record_answer(self.sources[&token].address, id);
         }
-        for source in self.sources.values_mut() {
-            source.state = match std::mem::replace(&mut source.state, SourceState::Probing { next_request: now }) {
-                SourceState::Queued(download) if !exclusive_ids.contains(&download.id) => {
-                    let active_count = active_ids.iter().filter(|id| **id == download.id).count();
-                    let duration = EXCLUSIVE_DURATION.saturating_mul(2_u32.saturating_pow(active_count as u32));
-                    let exclusive_until = *source.exclusive_until.get_or_insert(now + duration);
-                    exclusive_ids.extend((now < exclusive_until).then_some(download.id));
-                    active_ids.push(download.id);
-                    source.deadline = now + self.source_timeout;
-                    SourceState::Downloading(download)
-                }
-                state => state,
-            };
-        }
+        self.sources
+            .retain(|token, source| source.next_probe.is_some() || self.downloads.by_source.contains_key(token));
+    }
+
+    /// Returns when the source with `token` is dropped unless it makes progress, or `None` while its download is queued.
+    fn get_deadline(&self, token: &Token) -> Option<Instant> {
+        let added_at = self.sources[token].added_at;
+        let last_progress = self.downloads.by_source.get(token).map_or(Some(added_at), Download::get_last_progress)?;
+        Some(last_progress + self.source_timeout)
     }
 }
 
@@ -263,36 +169,33 @@ impl Node for ManifestFetcher {
     }
 
     fn advance(&mut self, now: Now, outbox: &mut Outbox) {
-        self.update_sources(now.instant);
+        let has_timed_out = |token: &Token| self.get_deadline(token).is_some_and(|deadline| deadline <= now.instant);
+        for token in Vec::from_iter(self.sources.keys().copied().filter(has_timed_out)) {
+            self.sources.remove(&token);
+            self.downloads.remove_source(token);
+        }
+        self.update_downloads(now.instant);
         let (offered_version, node_port) = self.node_port.map_or((0, 0), |port| (self.trust.manifest_version(), port));
+        let retry_time = now.instant + RETRY_INTERVAL;
         for (token, source) in &mut self.sources {
             let mut send_request = |chunk_index, length| {
                 let request = Request { token: *token, chunk_index, offered_version, node_port };
                 outbox.push(source.address, &self.cipher.seal(REQUEST_TYPE, &request, length));
             };
-            match &mut source.state {
-                SourceState::Probing { next_request } if *next_request <= now.instant => {
-                    *next_request = now.instant + RETRY_INTERVAL;
-                    send_request(None, PROBE_LENGTH);
+            if let Some(download) = self.downloads.by_source.get_mut(token) {
+                for index in download.take_due_indexes(now.instant, WINDOW_CHUNK_COUNT, retry_time) {
+                    send_request(Some(index), MAX_DATAGRAM_LENGTH);
                 }
-                SourceState::Downloading(download) => {
-                    for index in download.take_due_indexes(now.instant) {
-                        send_request(Some(index), MAX_DATAGRAM_LENGTH);
-                    }
-                }
-                _ => {}
+            } else if source.next_probe.is_some_and(|time| time <= now.instant) {
+                source.next_probe = Some(retry_time);
+                send_request(None, PROBE_LENGTH);
             }
         }
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
-        find_earliest(self.sources.values().map(|source| {
-            let next_request = match &source.state {
-                SourceState::Probing { next_request } => Some(*next_request),
-                SourceState::Queued(_) => return None,
-                SourceState::Downloading(download) => download.retry_times.values().min().copied(),
-            };
-            find_earliest([next_request, Some(source.deadline)])
-        }))
+        let source_times =
+            self.sources.iter().flat_map(|(token, source)| [source.next_probe, self.get_deadline(token)]);
+        find_earliest(source_times.chain(self.downloads.by_source.values().map(Download::get_retry_time)))
     }
 }

@@ -1,13 +1,17 @@
-//! Fetching the newest manifests from a node whose key is not known, without a link.
+//! Fetching the newest manifests in chunks: with a [`LinkFetcher`] inside links, or with a [`ManifestFetcher`] in plain
+//! datagrams, from a node whose key need not be known.
 //!
-//! Clients use this when none of their relays answers, and nodes use it to pass manifests among themselves. The
+//! Clients use datagrams when none of their relays answers, and nodes use them to pass manifests among themselves. The
 //! organization's signatures authenticate the result. A node keeps no state for a request, and never sends more bytes
 //! than it received, so a forged source address amplifies nothing.
 //!
 //! A datagram is a type byte, a zero byte, a nonce and an AES-256-GCM ciphertext. The key is derived from the
 //! organization's public key, which hides the list of nodes from scanners and observers who hold no ticket.
 
+mod chunk;
+mod downloads;
 mod fetcher;
+mod link_fetcher;
 #[cfg(test)]
 mod tests;
 
@@ -16,19 +20,18 @@ use std::net::SocketAddr;
 use blindrelay_crypto::{AesGcmKey, NONCE_LENGTH, Nonce, TAG_LENGTH};
 use serde::{Deserialize, Serialize};
 
+use self::chunk::PROBE_LENGTH;
+pub use self::chunk::{ManifestChunk, ManifestOffer};
 pub use self::fetcher::ManifestFetcher;
+pub use self::link_fetcher::{LinkFetcher, MAX_REQUESTED_CHUNK_COUNT};
 use crate::id::{hash_parts, truncate};
 use crate::identity::derive_secret;
-use crate::node::MAX_DATAGRAM_LENGTH;
-use crate::{Counters, Entropy, ManifestId, Outbox, Trust, VerifyingKey, codec};
+use crate::{Counters, Entropy, Outbox, Trust, VerifyingKey, codec};
 
 /// The first byte of a request. No packet of a link starts with it.
 const REQUEST_TYPE: u8 = 0x20;
 /// The first byte of a response.
 const RESPONSE_TYPE: u8 = 0x21;
-/// The length of a request for the identifier alone. It is at least the length of the response.
-const PROBE_LENGTH: usize = 100;
-const CHUNK_LENGTH: usize = MAX_DATAGRAM_LENGTH - PROBE_LENGTH;
 /// The type, the steering byte and the nonce.
 const HEADER_LENGTH: usize = 2 + NONCE_LENGTH;
 /// The most responses that wait for [`ManifestResponder::flush_responses`].
@@ -49,13 +52,9 @@ struct Request {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Response<'a> {
+struct Response {
     token: Token,
-    id: ManifestId,
-    chunk_count: u16,
-    chunk_index: Option<u16>,
-    #[serde(with = "serde_bytes")]
-    chunk: &'a [u8],
+    chunk: ManifestChunk,
 }
 
 /// Encrypts and decrypts the datagrams of one organization.
@@ -135,10 +134,7 @@ impl ManifestResponder {
             node_address.set_port(node_port);
             self.newer_source = Some([source, node_address]);
         }
-        let mut chunks = trust.encoded_manifests().chunks(CHUNK_LENGTH);
-        let chunk_count = chunks.len().try_into().ok()?;
-        let chunk = chunk_index.and_then(|index| chunks.nth(index.into())).unwrap_or_default();
-        let response = Response { token, id: trust.manifest_id(), chunk_count, chunk_index, chunk };
+        let response = Response { token, chunk: ManifestChunk::new(trust, chunk_index) };
         Some(self.cipher.seal(RESPONSE_TYPE, &response, 0)).filter(|response| response.len() <= datagram.len())
     }
 

@@ -1,5 +1,7 @@
 use std::time::Duration;
 
+use super::chunk::CHUNK_LENGTH;
+use super::downloads::MAX_CHUNK_COUNT;
 use super::*;
 use crate::{Contact, Entropy, ExchangeKey, Identity, Manifest, Node, Now, RelayEntry, Signed, UnixTime};
 
@@ -76,10 +78,14 @@ fn source_that_stalls_or_delivers_other_bytes_is_replaced() {
     let cipher = Cipher::new(trust.organization());
     let transform = |port, datagram: &mut Vec<u8>| {
         let mut copy = datagram.clone();
-        let response: Response<'_> = cipher.open(RESPONSE_TYPE, &mut copy).unwrap();
-        let is_chunk = response.chunk_index.is_some();
-        if port % 2 == 1 && response.chunk_index == Some(1) {
-            *datagram = cipher.seal(RESPONSE_TYPE, &Response { chunk: &[7; 77], ..response }, 0);
+        let response: Response = cipher.open(RESPONSE_TYPE, &mut copy).unwrap();
+        let is_chunk = response.chunk.index.is_some();
+        if port % 2 == 1 && response.chunk.index == Some(1) {
+            *datagram = cipher.seal(
+                RESPONSE_TYPE,
+                &Response { chunk: ManifestChunk { bytes: vec![7; 77].into(), ..response.chunk }, ..response },
+                0,
+            );
         }
         port == 6 || port % 2 == 1 || !is_chunk
     };
@@ -119,14 +125,14 @@ fn source_that_delivers_a_chunk_now_and_then_does_not_block_the_others() {
     let mut slow_request_count = 0;
     let transform = |port, datagram: &mut Vec<u8>| {
         let mut copy = datagram.clone();
-        let response: Response<'_> = cipher.open(RESPONSE_TYPE, &mut copy).unwrap();
+        let response: Response = cipher.open(RESPONSE_TYPE, &mut copy).unwrap();
         if port == 1 {
             // The slow source's answer to the probe arrives first.
             return slow_request_count > 0;
         }
-        slow_request_count += usize::from(response.chunk_index.is_some());
+        slow_request_count += usize::from(response.chunk.index.is_some());
         // About one chunk a second arrives, so the whole download would take a minute.
-        response.chunk_index.is_none() || slow_request_count % 128 == 1
+        response.chunk.index.is_none() || slow_request_count % 128 == 1
     };
     let (fetcher, _) = run_fetch(Trust::new(*trust.organization()), &[trust.clone(), trust.clone()], transform);
     assert_eq!(fetcher.trust().manifest_id(), trust.manifest_id());
@@ -143,4 +149,82 @@ fn offer_names_the_port_that_a_firewall_admits() {
     let mut request = outbox.iter().next().unwrap().datagrams().next().unwrap().to_vec();
     responder.create_response(&old_trust, get_address(50_000), &mut request).unwrap();
     assert_eq!(responder.take_newer_source(), Some([50_000, 7400].map(get_address)));
+}
+
+/// Fetches about 80 KB on links 0 and 1. `transform` may change each chunk of link 0, and returns whether it arrives.
+/// Returns the bytes that arrive in each second, and how many of all those were surplus.
+fn run_link_fetch(
+    has_media: bool,
+    mut transform: impl FnMut(&mut LinkFetcher<u8>, &mut ManifestChunk) -> bool,
+) -> (Vec<usize>, usize) {
+    let (mut trust, expected) = (create_trust(1, 1, 1), create_trust(1, 2, 1040));
+    let (mut fetcher, mut now, counters) = (LinkFetcher::default(), Now::default(), &mut Counters::default());
+    (0..2).for_each(|link| fetcher.handle_offer(now.instant, link, ManifestOffer::new(&expected), counters));
+    let mut lengths_by_second = Vec::new();
+    while let Some(time) = fetcher.poll_timeout() {
+        now.instant = now.instant.max(time);
+        let second = (now.instant.as_micros() / 1_000_000) as usize;
+        assert!(second < if has_media { 25 } else { 20 }, "the download does not end");
+        lengths_by_second.resize(second + 1, 0);
+        if has_media {
+            fetcher.handle_media(now.instant);
+        }
+        let (link, indexes) = fetcher.advance(now, &mut trust, counters).unwrap_or_default();
+        for mut chunk in indexes.into_iter().map(|index| ManifestChunk::new(&expected, Some(index))) {
+            if link != 0 || transform(&mut fetcher, &mut chunk) {
+                lengths_by_second[second] += chunk.bytes.len();
+                fetcher.handle_chunk(now.instant, link, chunk, counters);
+            }
+        }
+    }
+    assert_eq!(trust.manifest_id(), expected.manifest_id());
+    let surplus_length = lengths_by_second.iter().sum::<usize>() - expected.encoded_manifests().len();
+    (lengths_by_second, surplus_length)
+}
+
+#[test]
+fn hostile_relay_does_not_prevent_the_download_from_another() {
+    let strategies: [fn(&mut ManifestChunk, u16); 5] = [
+        |chunk, _| chunk.bytes.clear(),
+        |chunk, _| chunk.bytes.truncate(1),
+        |chunk, _| chunk.bytes = vec![0; CHUNK_LENGTH].into(),
+        |chunk, _| chunk.offer.chunk_count = MAX_CHUNK_COUNT,
+        |chunk, response_count| chunk.offer.chunk_count += response_count,
+    ];
+    for alter_chunk in strategies {
+        let mut response_count = 0;
+        run_link_fetch(false, |_, chunk| {
+            response_count += 1;
+            alter_chunk(chunk, response_count);
+            true
+        });
+        assert!(response_count > 0);
+    }
+}
+
+#[test]
+fn download_beside_media_takes_at_most_40_kbit_per_second() {
+    let (lengths_by_second, surplus_length) = run_link_fetch(true, |_, chunk| chunk.index < Some(30));
+    assert!(lengths_by_second.iter().all(|length| *length <= 40_000 / 8), "{lengths_by_second:?}");
+    assert_eq!(surplus_length, 0);
+}
+
+#[test]
+fn download_speeds_up_for_a_client_that_gets_no_media() {
+    let (lengths_by_second, surplus_length) = run_link_fetch(false, |_, chunk| chunk.index < Some(30));
+    assert!(lengths_by_second.len() <= 6, "{lengths_by_second:?}");
+    assert_eq!(surplus_length, 0);
+}
+
+#[test]
+fn download_continues_on_a_new_link_after_all_others_have_closed() {
+    let (_, surplus_length) = run_link_fetch(true, |fetcher, chunk| {
+        let is_open = chunk.index < Some(30);
+        if !is_open {
+            (0..2).for_each(|link| fetcher.remove_link(link));
+            fetcher.handle_offer(Now::default().instant, 2, chunk.offer, &mut Counters::default());
+        }
+        is_open
+    });
+    assert_eq!(surplus_length, 0);
 }
