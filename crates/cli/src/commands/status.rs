@@ -1,11 +1,12 @@
-//! `status`: the health of relays, roster nodes and a channel.
+//! `status`: the health of relays, roster nodes, gateways and a channel.
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::Result;
 use blindrelay_client::admin::{
-    AdminError, ClusterStatus, PublisherStatus, RelayReport, RelayStatus, RosterReport, RosterState, SubscriberState,
+    AdminError, ClusterStatus, GatewayReport, GatewayState, PublisherStatus, RelayReport, RelayStatus, RosterReport,
+    RosterState, SubscriberState, probe_gateways,
 };
 use blindrelay_proto::ManifestId;
 use blindrelay_proto::timeouts::VIEW_LEASE;
@@ -88,7 +89,13 @@ struct ChannelReport {
 pub async fn show_status(context: &Context, options: StatusOptions) -> Result<()> {
     let session = context.create_monitor(&options.admin)?;
     let admin = &session.admin;
-    let status = admin.get_status(options.channel.as_ref().map(|name| admin.get_channel(name))).await?;
+    let channel_id = options.channel.as_ref().map(|name| admin.get_channel(name));
+    let (status, mut gateways) =
+        tokio::join!(admin.get_status(channel_id), probe_gateways(admin.trust(), options.admin.timeout));
+    let (status, newest_trust) = (status?, admin.get_newest_trust());
+    if newest_trust.manifest_id() != admin.trust().manifest_id() {
+        gateways = probe_gateways(&newest_trust, options.admin.timeout).await;
+    }
     let nodes = list_node_reports(&status);
     let channel = match options.channel {
         Some(name) => Some(create_channel_report(&session, name, &status).await?),
@@ -96,6 +103,9 @@ pub async fn show_status(context: &Context, options: StatusOptions) -> Result<()
     };
 
     let mut text = format_reports(&nodes);
+    if !gateways.is_empty() {
+        text += &format!("\n\n{}", format_gateways(&gateways));
+    }
     if let Some(ChannelReport { name, state, viewer_count, subscriber_count }) = &channel {
         text +=
             &format!("\n\nChannel {name} is {}: {}", state.describe(), format_count(*viewer_count as usize, "viewer"));
@@ -106,8 +116,16 @@ pub async fn show_status(context: &Context, options: StatusOptions) -> Result<()
     let unhealthy_count = nodes.iter().filter(|node| node.state != "serving").count();
     let rollback = if has_roster_majority(&status) { find_rollback(&session).await } else { Ok(None) };
     let has_expired = admin.get_newest_trust().manifest().is_some_and(|manifest| is_expired(manifest.expiry));
-    let is_healthy = unhealthy_count == 0 && matches!(rollback, Ok(None)) && !has_expired;
-    let value = json!({ "healthy": is_healthy, "manifest_version": id.version, "nodes": nodes, "channel": channel });
+    let failed_gateway_count = gateways.iter().filter(|gateway| gateway.state != GatewayState::Serving).count();
+    let is_healthy = unhealthy_count + failed_gateway_count == 0 && matches!(rollback, Ok(None)) && !has_expired;
+    let describe_gateway = |GatewayReport { url, node_address, state, .. }: &GatewayReport| json!({ "url": url, "node": node_address, "state": <&str>::from(state) });
+    let value = json!({
+        "healthy": is_healthy,
+        "manifest_version": id.version,
+        "nodes": nodes,
+        "gateways": Vec::from_iter(gateways.iter().map(describe_gateway)),
+        "channel": channel,
+    });
     context.output.print_result(value, text)?;
     if nodes.iter().filter_map(|node| node.manifest).any(|found| found != id) {
         context.output.print_warning(format_args!(
@@ -132,6 +150,13 @@ pub async fn show_status(context: &Context, options: StatusOptions) -> Result<()
         return Err(failure!(Unavailable, "{unhealthy_count} of {} nodes are not serving{consequence}", nodes.len()));
     }
     rollback?;
+    if failed_gateway_count > 0 {
+        return Err(failure!(
+            Unavailable,
+            "{failed_gateway_count} of {} gateway URLs are not serving; browsers and clients without UDP need them",
+            gateways.len()
+        ));
+    }
     if let Some(channel) = channel.filter(|channel| options.require_live && channel.state != ChannelState::Live) {
         return Err(failure!(Unavailable, "the channel {} is {}", channel.name, channel.state.describe()));
     }
@@ -264,6 +289,17 @@ pub fn list_node_reports(status: &ClusterStatus) -> Vec<NodeReport> {
         call_count: None,
     };
     status.relays.iter().map(describe_relay).chain(status.roster.iter().map(describe_roster_node)).collect()
+}
+
+fn format_gateways(gateways: &[GatewayReport]) -> String {
+    let rows = gateways.iter().map(|gateway| {
+        [
+            gateway.url.escape_debug().to_string(),
+            gateway.node_address.to_string(),
+            <&str>::from(gateway.state).to_owned(),
+        ]
+    });
+    format_table(["GATEWAY", "NODE", "STATE"], rows)
 }
 
 pub fn format_reports(reports: &[NodeReport]) -> String {

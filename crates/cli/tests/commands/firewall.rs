@@ -331,3 +331,24 @@ fn administrator_commands_name_the_carrier_and_a_dead_proxy() {
         .iter()
         .for_each(|process| process.wait_for_stderr("HTTPS_PROXY"));
 }
+
+#[test]
+fn status_checks_each_gateway_and_its_certificate() {
+    let BlockedCluster { cluster, firewalls, mut gateways } = BlockedCluster::start("127.0.0.1", true);
+    firewalls.iter().for_each(|firewall| firewall.set_open(true));
+    let hosts = cluster.read_file("hosts.txt");
+    let url = hosts.split_whitespace().find(|word| word.contains(&format!(":{}/", gateways[0].2.number))).unwrap();
+    let get_relay_states = |new_url: &str| {
+        cluster
+            .write_file("hosts.txt", hosts.replace(url, &format!("{} {new_url}", new_url.replace("wss:", "https:"))));
+        cluster.run_command("manifest sign hosts.txt");
+        let (exit_code, process) = cluster.run_to_exit("status --json");
+        let status: serde_json::Value = serde_json::from_str(&process.get_stdout_text()).unwrap();
+        (exit_code, [0, 1].map(|index| status["gateways"][index]["state"].as_str().unwrap_or_default()).join(" "))
+    };
+    assert_eq!(get_relay_states(url), (0, "serving serving".into()));
+    assert_eq!(get_relay_states(url.split_once('#').unwrap().0), (3, "bad-certificate bad-certificate".into()));
+    let (process, _node_port, _port) = gateways.remove(0);
+    drop(process);
+    assert_eq!(get_relay_states(url), (3, "unreachable unreachable".into()));
+}

@@ -52,7 +52,7 @@ pub struct GatewayTarget {
 
 /// Returns one target for all pins of a URL, in the order of `gateways`. An entry without a pin stays a separate target,
 /// because a browser's handshake checks either hashes or authorities.
-fn merge_pins<'a>(gateways: impl Iterator<Item = &'a Gateway>) -> Vec<GatewayTarget> {
+pub fn merge_pins<'a>(gateways: impl Iterator<Item = &'a Gateway>) -> Vec<GatewayTarget> {
     let mut targets: Vec<GatewayTarget> = Vec::new();
     for Gateway { url, certificate_hash } in gateways {
         let pinned_target =

@@ -52,6 +52,7 @@ pub use self::roster::{Holders, combine_states};
 pub use self::subscribers::IssuedTickets;
 pub use self::tickets::Subscriber;
 use crate::sdk::driver::Driver;
+pub use crate::sdk::tunnels::probe::{GatewayReport, GatewayState, probe_gateways};
 use crate::store::CredentialFile;
 use crate::{CarrierEvent, Error, NetworkOptions};
 

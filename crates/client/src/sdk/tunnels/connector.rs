@@ -39,6 +39,8 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 
 pub struct Connector {
     confinement: Confinement,
+    /// Whether a gateway whose name fails is also tried at its node's address.
+    has_address_fallback: bool,
     /// `None` if `HTTPS_PROXY` is malformed.
     proxies: Option<Matcher>,
     /// Reading the system's certificates is slow, and a pinned certificate needs none.
@@ -50,9 +52,19 @@ pub struct Connector {
 
 impl Connector {
     pub fn new(confinement: Confinement) -> Arc<Self> {
+        Self::with_address_fallback(confinement, true)
+    }
+
+    pub fn with_address_fallback(confinement: Confinement, has_address_fallback: bool) -> Arc<Self> {
         let proxies =
             Matcher::builder().https(read_variable("HTTPS_PROXY")).no(read_variable("NO_PROXY")).build_strict().ok();
-        Arc::new(Self { confinement, proxies, system_tls: OnceLock::new(), retained_sockets: Mutex::default() })
+        Arc::new(Self {
+            confinement,
+            has_address_fallback,
+            proxies,
+            system_tls: OnceLock::new(),
+            retained_sockets: Mutex::default(),
+        })
     }
 
     /// Connects to `gateway`, which is beside the node at `node_address`.
@@ -90,10 +102,18 @@ impl Connector {
                 let result = timeout_at(deadline, self.connect_through_proxy(&proxy, target)).await;
                 result.ok().flatten().ok_or(TunnelFault::Proxy)?
             }
+            None if uses_name && !self.has_address_fallback => connect(target).await?,
             None if uses_name => return race_connections(connect(target), by_address, upgrade).await,
             None => by_address.await?,
         };
         upgrade(stream).await
+    }
+
+    pub fn create_tls_connector(&self, gateway: &GatewayTarget) -> TlsConnector {
+        match gateway.certificate_hashes.as_slice() {
+            [] => self.system_tls.get_or_init(create_system_connector).clone(),
+            hashes => create_pinned_connector(hashes.to_vec()),
+        }
     }
 
     async fn open_web_socket(
@@ -113,11 +133,7 @@ impl Connector {
         }
         let stream: Box<dyn Stream> = if has_tls {
             let name = ServerName::try_from(strip_brackets(host).to_owned()).map_err(|_| TunnelFault::Certificate)?;
-            let connector = match gateway.certificate_hashes.as_slice() {
-                [] => self.system_tls.get_or_init(create_system_connector).clone(),
-                hashes => create_pinned_connector(hashes.to_vec()),
-            };
-            Box::new(connector.connect(name, stream).await.map_err(classify_tls_error)?)
+            Box::new(self.create_tls_connector(gateway).connect(name, stream).await.map_err(classify_tls_error)?)
         } else {
             Box::new(stream)
         };
@@ -206,7 +222,7 @@ fn create_target(authority: &str) -> Result<Uri, TunnelFault> {
     format!("https://{authority}").parse().map_err(|_| TunnelFault::Connect)
 }
 
-fn strip_brackets(host: &str) -> &str {
+pub fn strip_brackets(host: &str) -> &str {
     host.trim_start_matches('[').trim_end_matches(']')
 }
 

@@ -1,6 +1,7 @@
 //! The TCP fallback: performs the actions of a [`TunnelRouter`] on a thread that starts with the first tunnel.
 
 mod connector;
+pub mod probe;
 mod tls;
 
 use std::collections::{BTreeMap, VecDeque};
