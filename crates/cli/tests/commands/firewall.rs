@@ -352,3 +352,23 @@ fn status_checks_each_gateway_and_its_certificate() {
     drop(process);
     assert_eq!(get_relay_states(url), (3, "unreachable unreachable".into()));
 }
+
+#[test]
+fn commands_name_the_protocol_version_that_a_node_needs() {
+    let cluster = Cluster::create(1, 1);
+    let is_running = Arc::new(AtomicBool::new(true));
+    for node in cluster.iter_nodes() {
+        let socket = Arc::new(UdpSocket::bind(node.address).unwrap());
+        spawn_receiver(socket.clone(), Arc::downgrade(&is_running), move |source, datagram| {
+            // The version refusal with which release 0.3.0 answers an initiation.
+            if datagram[0] == 1 {
+                _ = socket.send_to(&[&[5], &datagram[7..12], &[3, 3]].concat(), source);
+            }
+        });
+    }
+    for command in ["publish --video-kbps 0", "subscriber add eve@example.org --channel news"] {
+        cluster
+            .spawn_process(command)
+            .wait_for_stderr("a node needs protocol version 3, and this is 4; upgrade that node");
+    }
+}

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use blindrelay_proto::Instant;
 use blindrelay_proto::node::MAX_DATAGRAM_LENGTH;
@@ -10,9 +11,10 @@ use super::{Endpoint, Event, INDEX_BIT_COUNT, LinkId, Slot, State};
 use crate::DropReason;
 use crate::handshake::{RefusalHint, Responder, RetryPolicy, Verdict, decode_version_refusal};
 use crate::link::Delivery;
-use crate::packet::{PREFIX_LENGTH, PacketType, decode_prefix};
+use crate::packet::{PREFIX_LENGTH, PROTOCOL_VERSION, PacketType, decode_prefix};
 
 const MAX_QUEUED_REPLY_COUNT: usize = 4096;
+const VERSION_WARNING_INTERVAL: Duration = Duration::from_secs(60);
 const MAX_ROLLED_BACK_LINK_COUNT: usize = 64;
 
 impl Endpoint {
@@ -140,6 +142,21 @@ impl Endpoint {
         }
     }
 
+    fn record_peer_versions(&mut self, now: Instant, versions: RangeInclusive<u8>) {
+        if now >= self.next_version_warning {
+            self.next_version_warning = now + VERSION_WARNING_INTERVAL;
+            let (required, outdated) = if *versions.end() < PROTOCOL_VERSION {
+                (versions.end(), "that node")
+            } else {
+                (versions.start(), "this program")
+            };
+            tracing::warn!(
+                "a node needs protocol version {required}, and this is {PROTOCOL_VERSION}; upgrade {outdated}"
+            );
+        }
+        self.peer_versions = Some(versions);
+    }
+
     /// Returns the protocol versions that a peer named when it refused this one, unless a link has connected since.
     /// A refusal is not authenticated, so it ends no attempt.
     pub fn get_peer_versions(&self) -> Option<RangeInclusive<u8>> {
@@ -194,7 +211,7 @@ impl Endpoint {
                 self.hinted_manifest_version = self.hinted_manifest_version.max(hint.manifest_version);
             }
             (State::Connecting(_), PacketType::VersionRefusal) => {
-                self.peer_versions = Some(decode_version_refusal(&datagram[PREFIX_LENGTH..])?);
+                self.record_peer_versions(now, decode_version_refusal(&datagram[PREFIX_LENGTH..])?);
             }
             (State::Responded(_) | State::Established(_), PacketType::Data) => {
                 return self.handle_data(now, source, id, datagram);
