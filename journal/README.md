@@ -22,6 +22,7 @@ of its time, and its figures are not updated. The [docs](../README.md#documentat
 | [roster-data-loss](roster-data-loss.md) | Detecting lost databases |
 | [readmission-order](readmission-order.md) | A hybrid logical clock for readmissions and removals |
 | [power-loss](power-loss.md) | The roster under power loss on separate machines |
+| [wire-version-4](wire-version-4.md) | Feature bits, resumption tokens, keyframe requests, and reserved layouts |
 | [manifests](manifests.md) | Forks, distribution and bootstrap names |
 | [subscriber-lists](subscriber-lists.md) | Why the roster decides, and how local lists are written |
 | [invite-revocation](invite-revocation.md) | Why a revoked invite is a file of its own |
@@ -319,7 +320,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-waiting-viewers-leave-zone](bug-waiting-viewers-leave-zone.md) | Waiting viewers leave a zone that has the stream (partly open) |
 | [bug-waiting-viewers-miss-neighbor](bug-waiting-viewers-miss-neighbor.md) | Waiting viewers need 9 s to find a neighbor with the stream |
 | [bug-join-before-keyframe](bug-join-before-keyframe.md) | A worker's first viewer reported missing video on a lossless network |
-| [bug-status-counts-trials](bug-status-counts-trials.md) | `status` counts a stalled viewer several times (open) |
+| [bug-status-counts-trials](bug-status-counts-trials.md) | `status` counted a stalled viewer several times |
 | [bug-cut-off-relay-hides-end](bug-cut-off-relay-hides-end.md) | A relay that was cut off just before the end hid it from its viewers |
 | [bug-dial-sends-ringing-backlog](bug-dial-sends-ringing-backlog.md) | A source sent what was captured while the call rang |
 | [bug-dial-misjudges-live-input](bug-dial-misjudges-live-input.md) | A source took slides, or an encoder that was catching up, for a file |

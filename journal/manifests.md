@@ -47,6 +47,18 @@ The deferral only moved the damage into the call. A relay cannot choose the pace
 the client's bottleneck. So the client pulls from one relay, slowly while it joins or gets media, and fast otherwise, since
 a source whose invite lacks the reporter's present relays needs the manifest to connect at all.
 
+## One assembler for both carriers
+
+The pull on links and the fetch in datagrams were two state machines, each with its own defence against a source that stalls or lies.
+`manifest_fetch/downloads.rs` now serves both. Sources with the same offer share chunks, and start over alone if the result is invalid.
+
+Sending the fetch datagrams beside the link was rejected on paper. Any ticket holder can read and forge them, they bypass the link's
+pacer, each request is as long as its response, and the TCP fallback takes their responses for proof that UDP works.
+
+The roster's `manifest_exchange.rs` was to go as well, and stays. Its 39 lines transfer nothing: they decide when a link announces its
+manifest ID, with the manifests in the same ordered message. That order keeps an acknowledgement from overtaking the manifest that
+moves a node, and the IDs are the votes between forks. A pull would have to hold replies back until it ends, and adds a round trip to a revocation. It was not built.
+
 ## Names
 
 Names never reach the state machines. A manifest always has addresses, and a name serves only to find a newer manifest.

@@ -82,3 +82,10 @@ fn padding_hides_the_lengths_of_the_payload_and_the_description() {
         }
     }
 }
+
+#[test]
+fn extensions_of_a_later_release_after_the_trailer_are_ignored() {
+    let plaintext = codec::encode(&(None::<u64>, "", "audio", 0, 0, (1_u8, "timed text")));
+    let expected = (FrameDescription::default(), Bytes::from("audio"), Trailer::default());
+    assert_eq!(decode_plaintext(plaintext.into()), Some(expected));
+}

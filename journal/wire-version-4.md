@@ -1,0 +1,75 @@
+# Wire version 4
+
+Each of the three earlier versions needed every node and client upgraded at once. Version 3 had feature bits, but only from the
+initiator, which never learned what the responder knew, and its parsers rejected trailing bytes. Version 4 is meant to be extended in place.
+[protocol.md](../docs/protocol.md) has what is implemented. Figures here are computed, not measured.
+
+## Features
+
+Both sets of bits are inside the Noise payloads, so the keys depend on them. The highest common cipher bit wins. A peer for which a cipher
+is slow, such as a browser, does not offer it.
+
+| Bits | Meaning |
+| --- | --- |
+| 0; 1 to 3 | AES-128-GCM-SIV; reserved for ciphers |
+| 4 | Keyframe requests |
+| 5, 6 | Reserved for compact call audio and for questions |
+
+Against a binary of 0.3.0, in both directions, only viewers reported the version refusal; calls use the same code. Publishers and
+administrators said that no node answered. The endpoint now logs a warning with both versions, which covers every role of this release.
+
+## Proof of a resumption
+
+A hello claimed `is_resuming`, and the relay read that only after it had paid for the handshake. Relays share no secret.
+
+| Option, judged on paper | Check | Why not |
+| --- | --- | --- |
+| The issuer signs a token | One signature | Costs nearly a handshake, and the same bytes reach every relay |
+| One key for the cluster, or for each issuer | One HMAC | It must be distributed before a failure, and after each restart. Relays probe each other only every 0.5 to 2 s |
+| One key for each stream, passed down its tree | One HMAC | Nothing for calls, and the root's failure changes it |
+| A key for each pair, from the exchange keys | Two HMACs | Chosen. It costs 17 bytes and three hashes for each target, every five minutes |
+
+Tokens are requested a second after the join, so they delay no first frame, and they stay valid after a failover, so a crowd that
+resumes asks for none. The hello repeats the proof, because a spare link can be older than the tokens.
+
+Limits: a client that was served for under a second resumes as a joiner, and so does one at a relay beyond its first 64 candidates. A worker
+derives 128 pair keys a second. An observer sees that a viewer resumes, which viewers at one target had the same issuer, and a
+token's reuse at the same target. A hostile relay can issue any number of tokens, or false ones.
+
+## Keyframe requests
+
+The publisher keeps its rule for admissions: no request to the encoder until the newest keyframe is 2.2 s old. So no viewer can raise the
+bitrate much. Viewers and relays apply the same age, so a stream with a keyframe every 2 s causes next to no requests. A shorter
+wait needs only a lower `MAX_KEYFRAME_AGE`; that trade against bitrate is not measured. A rendition can be appended to the message later.
+
+## Reserved layouts
+
+None of these is implemented. Tests show that today's parsers skip them. Message tags 64 to 69 are reserved.
+
+**Frame extensions.** After its payload, a frame's plaintext has two varints that calls use, 0 in a broadcast. Receivers ignore the rest.
+It becomes `(type: u8, value: bytes)*`, ended by type 0, which is the padding.
+
+**Timed text** is extension 1: `cue ID: varint, start_us: varint, duration_ms: varint, language: bytes, text: bytes`, with a WebVTT cue's
+text of up to 1,024 bytes. It travels in the next audio frame, or in an empty data frame if there is no audio, and is repeated each second
+while it is shown. A fourth track was rejected: relays would see the cues' times, and each would have to know it before any publisher sent it.
+
+**Compact call audio** needs bit 5 on both links, and extension 2 (`sealed length: varint, codec parameters: bytes`) from both parties.
+A relay that lacks the bit on the other link says so in a bool appended to Bridged. It uses body type 7:
+
+```text
+Body   = 0 Audio: count: u8, count × Packet, newest first, all of one length
+       | 1 Request: index: u8, mask: [2] of the 16 packets before it
+Packet = index: u8, KID mod 256: u8, CTR mod 65536: [2], timestamp_ms mod 65536: [2], ciphertext, tag: [16]
+Plain  = presentation time in ms mod 65536: [2], echo: [2], payload padded to the agreed length
+```
+
+`index` counts audio packets, so that a hop can request a lost one. The receiver expands the three truncated fields to the nearest
+values, and opens the packet as an SFrame. With 160 bytes of Opus, an IPv4 packet has 246 bytes instead of 490, and each repeat adds 186.
+
+**Questions** need bit 6. They are sealed end to end, and routed like Request and Reply on the background flow.
+
+| Tag | Message | Fields |
+| --- | --- | --- |
+| 64 | Question | route, question ID `[16]`, sealed: at most 2,048 bytes |
+| 65 | QuestionState | route, question ID, sealed: 0 queued, 1 received, 2 too frequent, 3 muted, 4 closed |
+| 66 | QuestionCredit | limit: u64, as in JoinCredit. With it the studio pulls at its own rate |
