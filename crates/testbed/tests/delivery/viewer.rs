@@ -331,3 +331,16 @@ fn status_counts_a_viewer_once_while_it_tries_other_relays() {
         assert!(wrong_count_ms <= 100, "the count was wrong for {wrong_count_ms} ms with seed {seed}");
     }
 }
+
+#[test]
+fn viewer_fetches_a_long_manifest_in_chunks() {
+    use blindrelay_client::node::TrustHolder;
+
+    let mut network = Network::new(115, LinkProfile::default(), 1);
+    network.start_viewer(1);
+    let has_manifest_after = |duration_ms| {
+        (0..duration_ms).for_each(|_| network.run_step(None));
+        network.viewer.as_ref().unwrap().node().trust().manifest().is_some()
+    };
+    assert_eq!([1000, 2000].map(has_manifest_after), [false, true]);
+}
