@@ -85,6 +85,11 @@ impl MediaPool {
         Payload::Genuine(Stamp { index, instance, sequence, send_time, rendition })
     }
 
+    /// Returns the data frame of `length` bytes with this source, instance, index and sequence.
+    pub fn create_data_frame(&self, [id, instance, index, sequence]: [u32; 4], length: usize) -> Frame {
+        self.create_frame([id, instance, index, sequence, 0], Track::Data, false, length)
+    }
+
     fn create_frame(&self, fields: [u32; 5], track: Track, is_keyframe: bool, length: usize) -> Frame {
         let checksum = compute_checksum(fields, track, is_keyframe, length);
         let mut payload = Vec::with_capacity(length);

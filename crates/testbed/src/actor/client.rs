@@ -16,7 +16,7 @@ use super::{Context, Credentials, Progress};
 use crate::media::{MediaPool, MediaSource, create_grid};
 use crate::plan::{Member, Plan};
 use crate::record::{
-    CaptureGrid, Payload, ReceiverInfo, ReceiverRecorder, ReceiverRole, Recorder, RunTime, ViewerKeys,
+    CaptureGrid, Payload, ReceiverInfo, ReceiverRecorder, ReceiverRole, Recorder, RunTime, TransferChecker, ViewerKeys,
 };
 use crate::scenario::MediaProfile;
 
@@ -131,6 +131,7 @@ pub trait Client {
 /// Checks and records the frames that one client accepts from one source.
 pub struct Sink {
     pub recorder: ReceiverRecorder,
+    pub transfer_checker: TransferChecker,
     source_id: u32,
     grid: CaptureGrid,
     route: Route,
@@ -153,6 +154,7 @@ impl Sink {
         let info = ReceiverInfo { member, role, link: plan.get_base_link(member), grid };
         Self {
             recorder: ReceiverRecorder::new(info, start),
+            transfer_checker: TransferChecker::default(),
             source_id,
             grid,
             route: Route::new(member, sender, profile),
@@ -170,6 +172,9 @@ impl Sink {
 
     pub fn record_frame(&mut self, shared: &mut Shared, time: RunTime, received: &ReceivedFrame) {
         let mut payload = shared.pool.verify_frame(self.source_id, &self.grid, &received.frame);
+        if received.frame.track == Track::Data {
+            return self.transfer_checker.check_frame(&mut shared.recorder.record.outcomes, time, payload);
+        }
         // A call party sends only its highest rendition, under the number 1.
         let has_rendition = received.frame.track == Track::Video && self.route.is_broadcast();
         if matches!(payload, Payload::Genuine(stamp) if has_rendition && received.rendition != stamp.rendition + 1) {

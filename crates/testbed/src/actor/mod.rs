@@ -15,6 +15,7 @@ mod publisher;
 mod server;
 mod signature_cache;
 mod slot;
+mod transfer;
 mod viewer;
 
 use std::ops::Range;

@@ -1,13 +1,17 @@
 //! One party of a call.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
+use blindrelay_client::OutgoingFrame;
+use blindrelay_client::node::driver::accepts_input;
 use blindrelay_client::node::{CallEvent, CallNode, CallState};
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Instant, Now, Outbox};
 
 use super::client::{Activity, Client, Exit, LINGER_TIMEOUT, Shared, Sink};
 use super::emulated_host::{EmulatedHost, Links};
+use super::transfer::DataSource;
 use super::{Context, Progress};
 use crate::media::{MediaSource, get_max_audio_length, number_renditions};
 use crate::plan::Member;
@@ -21,6 +25,9 @@ pub struct Party {
     sink: Sink,
     /// Absent once the call has ended.
     source: Option<MediaSource>,
+    /// The media that waits for the node, if the input is blocking.
+    blocked_input: Option<VecDeque<Vec<OutgoingFrame>>>,
+    data_source: DataSource,
     recorder: SenderRecorder,
     call: u32,
     is_caller: bool,
@@ -52,7 +59,9 @@ impl Party {
         host.node_mut().session_mut().set_max_audio_length(get_max_audio_length(&plan.media));
         let source = Some(shared.create_source(context.plan.get_source_id(member), instance, &plan.media, start));
         let end = plan.end.map(|end| context.origin + end);
-        Self { host, sink, source, recorder, call, is_caller, is_connected: false, end }
+        let blocked_input = plan.has_blocking_input.then(VecDeque::new);
+        let data_source = DataSource::new(context.plan.get_source_id(member), instance, start, plan.data_kbps);
+        Self { host, sink, source, blocked_input, data_source, recorder, call, is_caller, is_connected: false, end }
     }
 
     /// Returns when the call ends, and after that when the party is dropped.
@@ -82,10 +91,18 @@ impl Client for Party {
         }
         if let Some(source) = self.source.as_mut().filter(|_| now.instant >= shared.context.origin) {
             while let Some(frames) = source.poll_renditions(time) {
-                if self.host.node_mut().send_renditions(local_now, number_renditions(&frames)).is_err() {
+                if let Some(queue) = &mut self.blocked_input {
+                    queue.push_back(number_renditions(&frames));
+                } else if self.host.node_mut().send_renditions(local_now, number_renditions(&frames)).is_err() {
                     source.handle_refusal(&frames[0]);
                 }
             }
+            if let Some(queue) = &mut self.blocked_input {
+                while let Some(frames) = queue.pop_front_if(|_| accepts_input(self.host.node(), local_now)) {
+                    _ = self.host.node_mut().send_renditions(local_now, frames);
+                }
+            }
+            self.data_source.send_frames(&shared.pool, time, self.host.node_mut(), local_now);
         }
         self.host.advance_node(now, outbox);
         self.recorder.record_output(&mut shared.recorder, time);
@@ -99,7 +116,13 @@ impl Client for Party {
                         source.request_keyframe();
                     }
                 }
-                CallEvent::State(state) => self.is_connected = matches!(state, CallState::Connected { .. }),
+                CallEvent::State(state) => {
+                    self.is_connected = matches!(state, CallState::Connected { .. });
+                    if matches!(state, CallState::Ended(_)) {
+                        self.data_source.ended_call_count += 1;
+                        self.sink.transfer_checker.record_call_end();
+                    }
+                }
                 CallEvent::Bitrate { bits_per_second } => {
                     let member = if self.is_caller { Member::Caller(self.call) } else { Member::Listener(self.call) };
                     shared.recorder.record.call_bitrates.entry(member).or_default().push((time, bits_per_second));

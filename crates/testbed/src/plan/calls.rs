@@ -19,6 +19,10 @@ pub struct CallPlan {
     pub end: Option<Duration>,
     /// What each party sends.
     pub media: MediaProfile,
+    /// The rate of reliable data that each party offers.
+    pub data_kbps: f64,
+    /// Whether media waits while its party accepts no input.
+    pub has_blocking_input: bool,
     /// The index of the caller's link profile in the order of names.
     pub caller_link: u16,
     /// The same for the listener.
@@ -55,7 +59,15 @@ pub(super) fn plan_calls(scenario: &Scenario) -> Vec<CallPlan> {
             media.renditions.clear();
         }
         let (caller_link, listener_link) = (caller_links.draw_link(scenario), listener_links.draw_link(scenario));
-        CallPlan { start, end, media, caller_link, listener_link }
+        CallPlan {
+            start,
+            end,
+            media,
+            data_kbps: calls.data_kbps,
+            has_blocking_input: calls.has_blocking_input,
+            caller_link,
+            listener_link,
+        }
     };
     spans.into_iter().map(create_call).collect()
 }

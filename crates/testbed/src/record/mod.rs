@@ -15,6 +15,7 @@ mod receiver;
 mod schedule;
 #[cfg(test)]
 mod tests;
+mod transfer;
 mod violations;
 mod waits;
 
@@ -33,6 +34,7 @@ pub use self::keys::*;
 pub use self::moves::Move;
 pub use self::receiver::{Payload, ReceiverInfo, ReceiverRecorder, ReceiverRole, Stamp};
 pub use self::schedule::*;
+pub use self::transfer::TransferChecker;
 pub use self::violations::{Check, Outcome, Outcomes};
 pub use self::waits::{MAX_WAIT, Wait, WaitKind};
 use crate::member::Member;

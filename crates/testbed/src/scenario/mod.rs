@@ -250,6 +250,12 @@ pub struct Calls {
     /// The mean of the exponential call duration. 0 keeps every call until the run ends.
     #[serde(default)]
     pub mean_duration_s: f64,
+    /// The rate of reliable data that each party offers beside its media.
+    #[serde(default)]
+    pub data_kbps: f64,
+    /// Whether media waits without limit while its party accepts no input, as it does in a pipe.
+    #[serde(default)]
+    pub has_blocking_input: bool,
 }
 
 /// An inclusive bound on a report field.

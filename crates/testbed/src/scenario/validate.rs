@@ -153,6 +153,7 @@ fn validate_calls(scenario: &Scenario, calls: &Calls) -> Result<(), String> {
         return Err(format!("video_share is below 1, but media.{} has no audio", calls.media));
     }
     check_range("ramp_s", calls.ramp_s, 0.0, scenario.duration_s)?;
+    check_range("data_kbps", calls.data_kbps, 0.0, 1e6)?;
     check_range("mean_duration_s", calls.mean_duration_s, 0.0, 1e9)
 }
 
