@@ -402,6 +402,12 @@ impl CallNode {
 
     fn set_state(&mut self, state: CallState) {
         if self.state != state && self.phase != Phase::Ended {
+            // The invite and the safety code identify the source.
+            match &state {
+                CallState::Ringing { .. } => tracing::info!(state = %"Ringing", "the call's state changed"),
+                CallState::Connected { .. } => tracing::info!(state = %"Connected", "the call's state changed"),
+                _ => tracing::info!(?state, "the call's state changed"),
+            }
             self.state = state.clone();
             self.events.push_back(CallEvent::State(state));
         }

@@ -263,6 +263,7 @@ impl CallNode {
         if let Some(address) = self.connection.get_address(link).filter(|address| self.relay != Some(*address)) {
             self.relay = Some(address);
             self.session.record_path_change();
+            tracing::info!(relay = %address, "the call's relay changed");
             self.events.push_back(CallEvent::RelayChanged { address });
         }
     }
