@@ -11,7 +11,9 @@ use anyhow::Result;
 use blindrelay_client::discovery::survey_line_relays;
 use blindrelay_client::node::{CallEnd, CallEvent, CallState};
 use blindrelay_client::store::{CredentialFile, InviteList};
-use blindrelay_client::{AnswerMode, Call, CallId, Error, Interface, OutgoingFrame, RelayBudget, SessionEnd};
+use blindrelay_client::{
+    AnswerMode, Call, CallId, Error, Interface, OutgoingFrame, RelayBudget, SessionEnd, TransferProgress,
+};
 use blindrelay_proto::{Invite, InviteId, StreamId};
 use clap::{Args, Subcommand};
 use serde_json::json;
@@ -19,7 +21,7 @@ use tokio::sync::mpsc;
 
 use super::MEDIA_HELP;
 use super::answer::{AnswerChoice, discard_typed_input, read_answers, show_question};
-use super::session::{Client, SessionOptions, State, Update, run_session};
+use super::session::{Client, SessionOptions, State, UnconfirmedFrames, Update, run_session};
 use super::sink::{Sink, SinkOptions};
 use super::source::{InputMode, SenderRole, Source, SourceOptions};
 use super::totals::Totals;
@@ -119,6 +121,8 @@ struct Party {
     ringing_call: Cell<Option<CallId>>,
     /// The sum over all calls.
     unconfirmed_frame_count: Cell<u64>,
+    /// The reliable frames that were not confirmed in the calls before `connected_call`.
+    earlier_undelivered_count: Cell<u64>,
 }
 
 impl CallCommand {
@@ -223,6 +227,7 @@ impl Party {
             connected_call: Cell::new(None),
             ringing_call: Cell::new(None),
             unconfirmed_frame_count: Cell::new(0),
+            earlier_undelivered_count: Cell::new(0),
         }
     }
 
@@ -280,6 +285,17 @@ impl Party {
         self.find_invite_name(invite).unwrap_or_else(|| "the other party".to_owned())
     }
 
+    /// Records that `incoming_call` is connected, and returns whether that is its first connection.
+    fn record_connection(&self) -> bool {
+        let call = self.incoming_call.get();
+        let previous_call = self.connected_call.replace(Some(call));
+        if let Some(ended_call) = previous_call.flatten().filter(|id| Some(*id) != call) {
+            let progress = self.call.get_handle(ended_call).get_transfer_progress();
+            self.earlier_undelivered_count.update(|count| count + count_undelivered_frames(progress));
+        }
+        previous_call != Some(call)
+    }
+
     fn describe_state(&self, state: CallState) -> State {
         let is_listener = self.invites.is_some();
         match state {
@@ -302,10 +318,9 @@ impl Party {
             CallState::Connected { invite, safety_code } => {
                 let party = self.describe_party(invite);
                 let message = format!("the safety code is {safety_code}; check that {party} sees the same");
-                let call = self.incoming_call.get();
                 State {
                     safety_code: Some(safety_code.to_string()),
-                    has_new_recipient: self.connected_call.replace(Some(call)) != Some(call),
+                    has_new_recipient: self.record_connection(),
                     ..State::established("connected", message)
                 }
             }
@@ -342,6 +357,10 @@ fn classify_end(reason: CallEnd, is_listener: bool) -> Option<FailureKind> {
     }
 }
 
+fn count_undelivered_frames(progress: TransferProgress) -> u64 {
+    progress.undelivered_count + progress.pending_count
+}
+
 fn describe_unconfirmed_frames(frame_count: u64) -> String {
     format!("the other party did not confirm {}", format_count(frame_count as usize, "frame"))
 }
@@ -362,7 +381,9 @@ impl Client for Party {
         loop {
             match self.call.next_event().await? {
                 CallEvent::State(state) => return Some(Update::State(self.describe_state(state))),
-                CallEvent::Frame(received) => return Some(Update::Frame(received)),
+                CallEvent::Frame(received) | CallEvent::TransferFrame { frame: received, .. } => {
+                    return Some(Update::Frame(received));
+                }
                 CallEvent::Gap { frame_count } => return Some(Update::Gap { frame_count }),
                 CallEvent::KeyframeRequested => return Some(Update::KeyframeRequested),
                 CallEvent::Bitrate { bits_per_second } => return Some(Update::Bitrate { bits_per_second }),
@@ -396,7 +417,14 @@ impl Client for Party {
         let _ = self.call.hang_up().await;
     }
 
-    fn get_unconfirmed_frame_count(&self) -> u64 {
-        self.unconfirmed_frame_count.get()
+    async fn wait_for_delivery(&self) {
+        // `get_unconfirmed_frames` reports a failure, unless the receipts still arrive during the hang-up.
+        let _ = self.call.wait_for_receipts().await;
+    }
+
+    fn get_unconfirmed_frames(&self) -> UnconfirmedFrames {
+        let reliable_count =
+            self.earlier_undelivered_count.get() + count_undelivered_frames(self.call.get_transfer_progress());
+        UnconfirmedFrames { count: self.unconfirmed_frame_count.get().max(reliable_count), reliable_count }
     }
 }

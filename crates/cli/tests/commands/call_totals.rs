@@ -11,6 +11,9 @@ use blindrelay_proto::Entropy;
 use crate::support::{BINARY, Cluster, Process, is_tool_missing, wait_until};
 
 const FRAME_LENGTH: usize = 2000;
+const PIPE_CAPACITY: usize = 4096;
+/// A listener confirms only the frames that it has passed to its output, so it confirms few beyond a full pipe.
+const BLOCKED_FRAME_COUNT: usize = PIPE_CAPACITY / FRAME_LENGTH + 2;
 
 /// Returns a data frame with its prefix.
 fn encode_frame(index: u8) -> Vec<u8> {
@@ -28,15 +31,16 @@ fn get_total(process: &Process, field: &str) -> usize {
     process.get_events("summary")[0][field].as_u64().unwrap() as usize
 }
 
-/// Returns a listener that has accepted 100 frames, and the pipe of its output, which holds only some of them.
+/// Returns a listener that has confirmed `BLOCKED_FRAME_COUNT` frames, and the pipe of its output, which holds only some of them.
 fn start_blocked_listener(cluster: &Cluster) -> (Process, File) {
     cluster.run_command("invite create source --output source.invite");
     nix::unistd::mkfifo(&cluster.get_path("output"), nix::sys::stat::Mode::S_IRWXU).unwrap();
     let script = "exec \"$0\" --json call listen --input - --input-mode live --output - > output";
     let listener = Process::spawn(cluster.create_command("sh", "-c").args([script, BINARY]));
     let reader = File::open(cluster.get_path("output")).unwrap();
+    nix::fcntl::fcntl(&reader, nix::fcntl::FcntlArg::F_SETPIPE_SZ(PIPE_CAPACITY as i32)).unwrap();
     let mut caller = cluster.spawn_process("call dial source.invite --input - --input-mode file");
-    write_frames(&mut caller, 0..100);
+    write_frames(&mut caller, 0..BLOCKED_FRAME_COUNT as u8);
     caller.assert_exit(0);
     (listener, reader)
 }
@@ -48,8 +52,8 @@ fn command_waits_for_a_reader_that_is_behind_at_its_end() {
     listener.close_stdin();
     sleep(Duration::from_secs(4));
     let mut output = Vec::new();
-    assert_eq!(reader.read_to_end(&mut output).unwrap(), 100 * FRAME_LENGTH);
-    assert!(output == Vec::from_iter((0..100).flat_map(encode_frame)));
+    assert_eq!(reader.read_to_end(&mut output).unwrap(), BLOCKED_FRAME_COUNT * FRAME_LENGTH);
+    assert!(output == Vec::from_iter((0..BLOCKED_FRAME_COUNT as u8).flat_map(encode_frame)));
     listener.assert_exit(0);
 }
 
@@ -59,7 +63,7 @@ fn listener_with_an_unreadable_invite_list_writes_its_confirmed_frames() {
     let (mut listener, mut reader) = start_blocked_listener(&cluster);
     cluster.write_file("reporter.invites", "damaged");
     sleep(Duration::from_secs(4));
-    assert_eq!(reader.read_to_end(&mut Vec::new()).unwrap(), 100 * FRAME_LENGTH);
+    assert_eq!(reader.read_to_end(&mut Vec::new()).unwrap(), BLOCKED_FRAME_COUNT * FRAME_LENGTH);
     listener.assert_exit(2);
 }
 
@@ -91,8 +95,8 @@ fn signal_that_truncates_the_output_counts_its_frames_and_is_a_failure() {
     listener.send_signal(Signal::Terminate);
     listener.assert_exit(1);
     let written_count = reader.read_to_end(&mut Vec::new()).unwrap() / FRAME_LENGTH;
-    assert_eq!(get_total(&listener, "received_frame_count"), 100);
-    assert_eq!(get_total(&listener, "unwritten_frame_count"), 100 - written_count);
+    assert_eq!(get_total(&listener, "received_frame_count"), BLOCKED_FRAME_COUNT);
+    assert_eq!(get_total(&listener, "unwritten_frame_count"), BLOCKED_FRAME_COUNT - written_count);
 }
 
 fn assert_totals_after_suspension(seed: u64) {
@@ -131,6 +135,38 @@ fn input_waits_and_both_parties_count_the_frames_that_a_suspension_loses() {
             scope.spawn(move || assert_totals_after_suspension(seed));
         }
     });
+}
+
+#[test]
+fn end_of_a_file_waits_for_receipts_through_an_outage() {
+    let mut cluster = Cluster::start(1, 1);
+    let (listener, mut caller) = cluster.start_call("--video-kbps 0 --output -", "--input - --input-mode file");
+    cluster.relays[0].process().send_signal(Signal::Stop);
+    write_frames(&mut caller, 0..3);
+    caller.close_stdin();
+    // Longer than a close may take.
+    sleep(Duration::from_secs(4));
+    cluster.relays[0].process().send_signal(Signal::Continue);
+    caller.assert_exit(0);
+    wait_until(|| listener.get_stdout() == Vec::from_iter((0..3).flat_map(encode_frame)), || listener.get_stderr());
+}
+
+#[test]
+fn listener_fails_for_data_that_an_earlier_caller_did_not_confirm() {
+    let cluster = Cluster::start(1, 1);
+    cluster.run_command("invite create second --output second.invite");
+    let (mut listener, mut caller) = cluster.start_call("--input - --input-mode live", "--video-kbps 0");
+    caller.send_signal(Signal::Kill);
+    caller.wait_for_exit();
+    write_frames(&mut listener, 0..1);
+    wait_until(|| listener.get_progress("sent_frame_count") == 1, || listener.get_stderr());
+    cluster.run_command("invite revoke source");
+    listener.wait_for_state("ended");
+    let _second_caller = cluster.spawn_process("call dial second.invite --video-kbps 0");
+    listener.wait_for_stderr("that second sees");
+    listener.send_signal(Signal::Terminate);
+    listener.wait_for_stderr("summary");
+    listener.assert_exit(3);
 }
 
 #[test]

@@ -77,6 +77,14 @@ pub enum Update {
     Unknown,
 }
 
+/// The accepted frames that the other parties of all calls have not confirmed.
+#[derive(Clone, Copy, Default)]
+pub struct UnconfirmedFrames {
+    pub count: u64,
+    /// The part of `count` that is data frames, or frames of a file.
+    pub reliable_count: u64,
+}
+
 /// A publisher, viewer or call party.
 pub trait Client {
     /// The error of a session that stops before any state with [`State::is_established`], if that is a failure.
@@ -92,9 +100,8 @@ pub trait Client {
     /// Ends the current call of a listener, which goes on listening.
     async fn hang_up(&self) {}
 
-    /// Returns how many frames the other parties of all calls have not confirmed.
-    fn get_unconfirmed_frame_count(&self) -> u64 {
-        0
+    fn get_unconfirmed_frames(&self) -> UnconfirmedFrames {
+        UnconfirmedFrames::default()
     }
 
     /// Waits at the end of the input until the accepted frames have arrived or count as undelivered.

@@ -4,6 +4,7 @@
 
 use anyhow::Result;
 
+use super::client::UnconfirmedFrames;
 use crate::failure::failure;
 use crate::media::totals::Totals;
 
@@ -21,6 +22,7 @@ pub struct Delivery {
     trailing_count: u64,
     /// The data frames of calls that were never sent.
     pub unsent_data_count: u64,
+    /// Whether a call has carried a data frame, so a lost datagram may have been one.
     pub has_sent_data: bool,
 }
 
@@ -44,8 +46,8 @@ impl Delivery {
         self.trailing_count = 0;
     }
 
-    /// `unconfirmed_count` is the number of frames that the other parties of calls have not confirmed.
-    pub fn check_losses(&self, totals: &Totals, unconfirmed_count: u64) -> Result<()> {
+    pub fn check_losses(&self, totals: &Totals, unconfirmed: UnconfirmedFrames) -> Result<()> {
+        let unconfirmed_count = if self.requires_all_frames { unconfirmed.count } else { unconfirmed.reliable_count };
         let unsent_count = self.skipped_count + self.trailing_count;
         let losses = [
             (
@@ -64,16 +66,13 @@ impl Delivery {
                 "frames were of renditions that the link had no room for",
             ),
             (true, self.unsent_data_count, "data frames were not sent"),
+            (self.has_sent_data, totals.overflow_datagram_count, "datagrams overflowed the receive buffer"),
             (
                 self.requires_all_frames,
                 totals.undelivered_frame_count,
                 "frames were not confirmed by any relay; check the uplink",
             ),
-            (
-                self.requires_all_frames || self.has_sent_data,
-                unconfirmed_count,
-                "frames were not confirmed by the other party",
-            ),
+            (true, unconfirmed_count, "frames were not confirmed by the other party"),
         ];
         let failures = losses.into_iter().filter(|(is_failure, count, _)| *is_failure && *count > 0);
         let truncation = self.is_file_incomplete.then(|| "the session ended before the end of the file".to_owned());

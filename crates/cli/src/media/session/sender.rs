@@ -76,7 +76,7 @@ impl<'a, C: Client> Sender<'a, C> {
             true => state.has_new_recipient,
             false => state.is_established && !self.has_recipient.get(),
         };
-        if self.role.is_call_party() && (is_start || state.is_ended()) {
+        if is_start || state.is_ended() {
             self.end_call();
         }
         if is_start && !self.is_closed.get() && !self.has_lost_file_recipient() {
@@ -90,7 +90,7 @@ impl<'a, C: Client> Sender<'a, C> {
     }
 
     fn end_call(&self) {
-        if self.has_recipient.replace(false) {
+        if self.role.is_call_party() && self.has_recipient.replace(false) {
             let result = self.source.borrow_mut().stop(&mut self.totals.borrow_mut());
             let mut delivery = self.delivery.borrow_mut();
             self.record_error(result.map(|discarded| delivery.unsent_data_count += discarded.data_count));
@@ -137,7 +137,7 @@ impl<'a, C: Client> Sender<'a, C> {
         if source.supports_backpressure() && totals.input_byte_count == 0 && totals.ignored_stream_count > 0 {
             return Err(failure!(InvalidInput, "the input had no MPEG-TS stream of a supported codec"));
         }
-        self.delivery.borrow().check_losses(&totals, self.client.get_unconfirmed_frame_count())
+        self.delivery.borrow().check_losses(&totals, self.client.get_unconfirmed_frames())
     }
 
     /// Returns when nothing more can be sent. If the client ends first, its last update gives the reason.
@@ -224,8 +224,14 @@ impl<'a, C: Client> Sender<'a, C> {
                     self.delivery.borrow_mut().record_refused_frames(frame_count);
                 }
                 if matches!(error, Error::Closed) && !self.is_closed.get() {
+                    // A blocked output delays the final state, which must not keep the encoder running.
+                    self.end_call();
                     return pending().await;
                 }
+            }
+            Err(error @ Error::Undelivered { .. }) => {
+                self.totals.borrow_mut().unsent_frame_count += frame_count;
+                return Err(failure!(Unavailable, "the input was not delivered whole: {error}"));
             }
             Err(error) => return Err(error.into()),
         }
