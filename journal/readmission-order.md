@@ -32,3 +32,4 @@ subscriber one more roster entry. Seven commands each, with debug builds and one
 
 **Tests.** `readmission_during_an_unnoticed_rollback_survives_the_lost_removal` fails without the fix. `readmission_with_a_fast_clock_does_not_outlive_a_removal_with_a_slow_one`,
 `removal_voids_a_ticket_that_was_readmitted_while_every_clock_was_fast` and `subscriber_stays_a_holder_when_a_removal_from_before_the_readmission_returns` guard P3.
+One of them fails for each of four mutations: no read after the removal's write, no serial from the list, the administrator's clock alone, and no missed holders in a listing.
