@@ -138,7 +138,9 @@ impl Endpoint {
             initiator.narrow_rate = self.find_narrow_rate(now);
         }
         self.connecting_count += 1;
-        self.insert_link(State::Connecting(Box::new(initiator)))
+        let link = self.insert_link(State::Connecting(Box::new(initiator)));
+        tracing::debug!(?link, address = %contact.address, "a link is connecting");
+        link
     }
 
     /// Returns the least rate at which trains arrive on the links, or arrived on a recently closed one, if that is less
@@ -347,7 +349,7 @@ impl Endpoint {
         };
         if let Err(reason) = result {
             self.counters.increment(reason);
-            self.end_link(id);
+            self.end_link(id, reason.into());
         }
     }
 
@@ -404,7 +406,8 @@ impl Endpoint {
     }
 
     /// Removes `id`, and reports that if the owner still holds the link.
-    fn end_link(&mut self, id: LinkId) {
+    fn end_link(&mut self, id: LinkId, cause: &'static str) {
+        tracing::debug!(link = ?id, cause, "a link ended");
         let is_held = match &self.slots[id.index()].state {
             State::Connecting(_) => true,
             State::Responded(_) => false,
@@ -449,10 +452,11 @@ impl Endpoint {
         };
         match deadline {
             None => {
-                if !matches!(&slot.state, State::Established(link) if link.is_closing()) {
-                    self.counters.increment(DropReason::LinkTimeout);
+                if matches!(&slot.state, State::Established(link) if link.is_closing()) {
+                    return self.end_link(id, "closed_locally");
                 }
-                self.end_link(id);
+                self.counters.increment(DropReason::LinkTimeout);
+                self.end_link(id, DropReason::LinkTimeout.into());
             }
             Some(deadline) if deadline <= now => self.mark_ready(id),
             Some(deadline) => self.timers.set_deadline(now, id.index(), deadline),

@@ -40,10 +40,12 @@ impl Endpoint {
             Verdict::Queued => {}
             Verdict::Reply(reply) => self.replies.push((source, reply)),
             Verdict::RefuseVersion(reply) => {
+                tracing::debug!("a handshake of another protocol version was refused");
                 self.counters.increment(DropReason::UnsupportedVersion);
                 self.replies.push((source, reply));
             }
             Verdict::RefuseViewer(reply) => {
+                tracing::debug!("a viewer's handshake was refused for lack of capacity");
                 self.counters.increment(DropReason::HandshakeRefused);
                 self.replies.push((source, reply));
             }
@@ -198,6 +200,7 @@ impl Endpoint {
             }
             (State::Connecting(initiator), PacketType::Response) => {
                 let (link, answer) = initiator.handle_response(now, &datagram[PREFIX_LENGTH..])?;
+                tracing::debug!(link = ?id, features = link.features.0, "a link connected");
                 slot.state = State::Established(Box::new(link));
                 self.connecting_count -= 1;
                 self.peer_versions = None;
@@ -208,6 +211,7 @@ impl Endpoint {
             }
             (State::Connecting(initiator), PacketType::CapacityRefusal) => {
                 let hint = initiator.handle_capacity_refusal(&datagram[PREFIX_LENGTH..])?;
+                tracing::debug!(link = ?id, ?hint, "a relay refused a handshake for lack of capacity");
                 self.hinted_manifest_version = self.hinted_manifest_version.max(hint.manifest_version);
             }
             (State::Connecting(_), PacketType::VersionRefusal) => {
@@ -238,6 +242,7 @@ impl Endpoint {
             return Err(DropReason::UnknownConnection);
         }
         let (event_index, is_closing, mut has_peer_closed) = (self.output.events.len(), link.is_closing(), false);
+        let previous_address = link.address;
         let result =
             link.handle_datagram(now, source, datagram, &mut self.entropy, &mut self.counters, &mut |delivery| {
                 match delivery {
@@ -247,6 +252,10 @@ impl Endpoint {
                     _ => self.output.deliver(id, delivery),
                 }
             });
+        if link.address != previous_address {
+            tracing::debug!(link = ?id, "a link moved to another address");
+            tracing::trace!(link = ?id, %source, "the new address of a link");
+        }
         if result.is_ok() && matches!(slot.state, State::Responded(_)) {
             // The slab hands out the index that was freed last, so the slot stays where it is.
             let mut slot = self.slots.remove(id.index());
@@ -254,6 +263,8 @@ impl Endpoint {
                 slot.state = State::Established(link);
             }
             self.slots.insert(slot);
+            tracing::debug!(link = ?id, "a link was accepted");
+            tracing::trace!(link = ?id, %source, "the address of an accepted link");
             self.output.events.insert(event_index, Event::Accepted { link: id });
         }
         let is_rolled_back = result == Err(DropReason::LinkRolledBack);
@@ -263,7 +274,7 @@ impl Endpoint {
         }
         // After a rollback the peer would discard new messages as repeats, and not repeat those that were acknowledged.
         if has_peer_closed || is_rolled_back {
-            self.end_link(id);
+            self.end_link(id, if is_rolled_back { DropReason::LinkRolledBack.into() } else { "closed_by_peer" });
         }
         self.mark_ready(id);
         result

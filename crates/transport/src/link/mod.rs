@@ -61,7 +61,7 @@ pub(crate) struct Link {
     /// The address of the first byte, for `prefetch`.
     start: [u8; 0],
     pub config: &'static LinkConfig,
-    address: SocketAddr,
+    pub address: SocketAddr,
     sent_length: u64,
     last_received: Instant,
     last_feedback: Instant,
