@@ -4,6 +4,7 @@ use blindrelay_testbed::record::WaitKind;
 use blindrelay_testbed::report::Status;
 use blindrelay_testbed::scenario::Scenario;
 use blindrelay_testbed::sim::{FaultConfig, Sweep, simulate};
+use rayon::prelude::*;
 
 const CHALLENGE_UPLINK: &str = include_str!("challenge-uplink.toml");
 
@@ -46,13 +47,13 @@ fn assert_audience_returns(viewer_count: u32, uplink_kbps: u32, loss_percent: u3
             {{ at_s = 8, action = 'kill', target = 'publisher:news', duration_s = 1 }},
         ]"
     );
-    for seed in 1..=4 {
+    (1..=4).into_par_iter().for_each(|seed| {
         let report = simulate(&Scenario { seed, ..Scenario::parse(&text).unwrap() }, &FaultConfig::default()).report;
         let resume_ms = report.viewers.total.restart_resume_ms.max.unwrap();
         assert!(resume_ms as f64 <= f64::from(max_resume_s * 1000), "a viewer waited for {resume_ms} ms:\n{report}");
         let is_safe = report.promises.iter().all(|promise| promise.name == "P5" || promise.status != Status::Violated);
         assert!(is_safe, "{report}");
-    }
+    });
 }
 
 #[test]
@@ -89,9 +90,9 @@ fn joiners_do_not_wait_behind_a_returning_audience() {
             { at_s = 7, action = 'kill', target = 'publisher:news', duration_s = 1 },
             { at_s = 10.5, action = 'join', broadcast = 'news', count = 10, duration_s = 1 },
         ]";
-    for seed in 1..=3 {
+    (1..=3).into_par_iter().for_each(|seed| {
         let report = simulate(&Scenario { seed, ..Scenario::parse(text).unwrap() }, &FaultConfig::default()).report;
         assert!(report.viewers.total.restart_resume_ms.max > Some(6000), "{report}");
         assert_eq!(report.misses.wait_counts.get(&WaitKind::Join), None, "{report}");
-    }
+    });
 }
