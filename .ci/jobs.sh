@@ -44,9 +44,10 @@ stop_jobs() {
 }
 trap stop_jobs EXIT
 
-# Makes the calling job use only the CPU time that no other job needs.
+# Makes the calling job yield to the tests that run in real time.
 lower_priority() {
-    chrt --idle --pid 0 "$BASHPID"
+    local process_id=$BASHPID
+    renice --priority 15 --pid "$process_id"
 }
 
 # Waits for all jobs, and fails if one has.
