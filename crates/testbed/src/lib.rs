@@ -7,6 +7,7 @@ pub mod actor;
 pub mod bench;
 pub mod check;
 pub mod demo;
+mod live_input;
 pub mod media;
 mod member;
 pub mod plan;

@@ -147,3 +147,13 @@ fn rate_limit_exempts_no_video_while_a_relay_fault_lasts() {
     let event = "at_s = 0, duration_s = 12, action = 'partition', target = 'relay:random', peer = 'relay:all'";
     assert!(!is_rate_limited(630.0, &[event]), "the video is exempt during the fault");
 }
+
+/// Of the 450 ms of audio that were captured during the pause, the first 150 ms have expired.
+#[test]
+fn paused_publisher_drops_expired_frames_as_the_sdk_does() {
+    let report =
+        create_report(&create_scenario(&["at_s = 4, duration_s = 0.45, action = 'pause', target = 'publisher:b'"]));
+    let counters = serde_json::to_value(&report.counters).unwrap();
+    let drop_count = counters["publisher"]["late_frame_dropped"].as_u64();
+    assert!(matches!(drop_count, Some(7 | 8)), "{counters}");
+}

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use blindrelay_e2ee::{HandshakeJob, HandshakeResult, ReceivedFrame};
 use blindrelay_proto::{Counters, Entropy, Instant, Now, Outbox, Track};
@@ -19,9 +18,6 @@ use crate::record::{
     CaptureGrid, Payload, ReceiverInfo, ReceiverRecorder, ReceiverRole, Recorder, RunTime, TransferChecker, ViewerKeys,
 };
 use crate::scenario::MediaProfile;
-
-/// A client that has sent `Leave` is dropped after this time even if its links have not closed.
-pub const LINGER_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Why a generator drops a client.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

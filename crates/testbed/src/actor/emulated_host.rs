@@ -93,6 +93,12 @@ impl<N: Node> EmulatedHost<N> {
         self.0.node().get_local_now(now)
     }
 
+    /// Returns the true time at which the node's monotonic clock reads `local`.
+    pub fn get_true_instant(&self, local: Instant) -> Instant {
+        let Clocked { clocks, member, .. } = self.0.node();
+        clocks.as_ref().map_or(local, |clocks| clocks.get_true_instant(*member, local))
+    }
+
     /// See [`Impaired::advance_node`].
     pub fn advance_node(&mut self, now: Now, outbox: &mut Outbox) {
         self.0.advance_node(now, outbox);

@@ -4,15 +4,16 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use blindrelay_client::OutgoingFrame;
-use blindrelay_client::node::driver::accepts_input;
+use blindrelay_client::node::driver::{Shutdown, accepts_input};
 use blindrelay_client::node::{CallEvent, CallNode, CallState};
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Instant, Now, Outbox};
 
-use super::client::{Activity, Client, Exit, LINGER_TIMEOUT, Shared, Sink};
+use super::client::{Activity, Client, Exit, Shared, Sink};
 use super::emulated_host::{EmulatedHost, Links};
 use super::transfer::DataSource;
 use super::{Context, Progress};
+use crate::live_input::LiveInput;
 use crate::media::{MediaSource, get_max_audio_length, number_renditions};
 use crate::plan::Member;
 use crate::record::{RunTime, SenderInfo, SenderRecorder};
@@ -33,6 +34,8 @@ pub struct Party {
     is_caller: bool,
     is_connected: bool,
     end: Option<Instant>,
+    live_input: LiveInput,
+    shutdown: Option<Shutdown>,
 }
 
 impl Party {
@@ -61,12 +64,25 @@ impl Party {
         let end = plan.end.map(|end| context.origin + end);
         let blocked_input = plan.has_blocking_input.then(VecDeque::new);
         let data_source = DataSource::new(context.plan.get_source_id(member), instance, start, plan.data_kbps);
-        Self { host, sink, source, blocked_input, data_source, recorder, call, is_caller, is_connected: false, end }
+        Self {
+            host,
+            sink,
+            source,
+            blocked_input,
+            data_source,
+            recorder,
+            call,
+            is_caller,
+            is_connected: false,
+            end,
+            live_input: LiveInput::default(),
+            shutdown: None,
+        }
     }
 
     /// Returns when the call ends, and after that when the party is dropped.
     fn get_deadline(&self) -> Option<Instant> {
-        self.end.map(|end| if self.source.is_some() { end } else { end + LINGER_TIMEOUT })
+        self.end.or(self.shutdown.map(|shutdown| self.host.get_true_instant(shutdown.get_deadline())))
     }
 }
 
@@ -81,25 +97,31 @@ impl Client for Party {
 
     fn advance(&mut self, shared: &mut Shared, now: Now, outbox: &mut Outbox) -> Activity {
         let (time, local_now) = (shared.context.get_run_time(now), self.host.get_local_now(now));
-        if self.get_deadline().is_some_and(|deadline| deadline <= now.instant) {
-            if self.source.take().is_none() {
-                return Activity::Stopped;
-            }
+        if self.end.take_if(|end| *end <= now.instant).is_some() {
+            self.source = None;
             self.sink.recorder.close(&mut shared.recorder, time);
             shared.credentials.release_invite(self.call);
-            self.host.node_mut().stop(local_now);
+            self.shutdown = Some(Shutdown::new(local_now.instant));
+        }
+        if let Some(shutdown) = &mut self.shutdown {
+            if shutdown.has_timed_out(local_now.instant) {
+                return Activity::Stopped;
+            }
+            shutdown.advance(self.host.node_mut(), local_now);
         }
         if let Some(source) = self.source.as_mut().filter(|_| now.instant >= shared.context.origin) {
-            while let Some(frames) = source.poll_renditions(time) {
-                if let Some(queue) = &mut self.blocked_input {
-                    queue.push_back(number_renditions(&frames));
-                } else if self.host.node_mut().send_renditions(local_now, number_renditions(&frames)).is_err() {
-                    source.handle_refusal(&frames[0]);
-                }
-            }
             if let Some(queue) = &mut self.blocked_input {
+                queue.extend(
+                    std::iter::from_fn(|| source.poll_renditions(time)).map(|frames| number_renditions(&frames)),
+                );
                 while let Some(frames) = queue.pop_front_if(|_| accepts_input(self.host.node(), local_now)) {
                     _ = self.host.node_mut().send_renditions(local_now, frames);
+                }
+            } else {
+                while let Some(frames) = self.live_input.poll_frames(source, time, self.host.node(), local_now) {
+                    if self.host.node_mut().send_renditions(local_now, number_renditions(&frames)).is_err() {
+                        source.handle_refusal(&frames[0]);
+                    }
                 }
             }
             self.data_source.send_frames(&shared.pool, time, self.host.node_mut(), local_now);
@@ -134,8 +156,11 @@ impl Client for Party {
     }
 
     fn poll_timeout(&self, context: &Context) -> Option<Instant> {
-        let capture_time =
-            self.source.as_ref().and_then(MediaSource::poll_timeout).map(|time| context.get_instant(time));
+        let capture_time = self
+            .source
+            .as_ref()
+            .and_then(|source| self.live_input.poll_timeout(source))
+            .map(|time| context.get_instant(time));
         find_earliest([self.host.poll_node_timeout(), capture_time, self.get_deadline()])
     }
 
@@ -145,6 +170,7 @@ impl Client for Party {
 
     fn finish(self: Box<Self>, shared: &mut Shared, now: Now, exit: Exit) {
         shared.add_counters("call", &self.host.node().counters());
+        shared.add_counters("call", &self.live_input.counters);
         self.sink.finish(shared, shared.context.get_run_time(now), exit);
     }
 }

@@ -8,6 +8,7 @@ use blindrelay_proto::{Incarnation, Instant, Now, Outbox};
 use super::Context;
 use super::client::{Activity, Client, Exit, Shared};
 use super::emulated_host::{EmulatedHost, Links};
+use crate::live_input::LiveInput;
 use crate::media::{MediaSource, number_renditions};
 use crate::plan::Member;
 use crate::record::{RunTime, SenderInfo, SenderRecorder};
@@ -15,6 +16,7 @@ use crate::record::{RunTime, SenderInfo, SenderRecorder};
 pub struct Publisher {
     host: EmulatedHost<PublisherNode>,
     source: MediaSource,
+    input: LiveInput,
     recorder: SenderRecorder,
     stream: u32,
     /// The node's incarnation when it last ran.
@@ -41,6 +43,7 @@ impl Publisher {
                 &context.plan.streams[stream as usize].media,
                 context.get_run_time(now),
             ),
+            input: LiveInput::default(),
             recorder,
             stream,
             incarnation: None,
@@ -72,7 +75,9 @@ impl Client for Publisher {
         let (time, local_now) = (shared.context.get_run_time(now), self.host.get_local_now(now));
         self.follow_incarnation(shared, time);
         let is_capturing = now.instant >= shared.context.origin;
-        while is_capturing && let Some(frames) = self.source.poll_renditions(time) {
+        while is_capturing
+            && let Some(frames) = self.input.poll_frames(&mut self.source, time, self.host.node(), local_now)
+        {
             let is_refused = self.host.node_mut().send_renditions(local_now, number_renditions(&frames)).is_err();
             if is_refused {
                 self.source.handle_refusal(&frames[0]);
@@ -106,7 +111,8 @@ impl Client for Publisher {
     }
 
     fn poll_timeout(&self, context: &Context) -> Option<Instant> {
-        find_earliest([self.host.poll_node_timeout(), self.source.poll_timeout().map(|time| context.get_instant(time))])
+        let input_time = self.input.poll_timeout(&self.source).map(|time| context.get_instant(time));
+        find_earliest([self.host.poll_node_timeout(), input_time])
     }
 
     fn handle_job_result(&mut self, now: Now, result: HandshakeResult) {
@@ -116,5 +122,6 @@ impl Client for Publisher {
 
     fn finish(self: Box<Self>, shared: &mut Shared, _now: Now, _exit: Exit) {
         shared.add_counters("publisher", &self.host.node().counters());
+        shared.add_counters("publisher", &self.input.counters);
     }
 }

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use blindrelay_client::node::driver::Shutdown;
 use blindrelay_client::node::{RelayFault, ViewerConfig, ViewerEnd, ViewerEvent, ViewerNode, ViewerState};
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Instant, Now, Outbox};
 
-use super::client::{Activity, Client, Exit, LINGER_TIMEOUT, Shared, Sink};
+use super::client::{Activity, Client, Exit, Shared, Sink};
 use super::emulated_host::{EmulatedHost, Links};
 use super::{Context, Progress};
 use crate::plan::{Departure, Member};
@@ -29,8 +30,7 @@ enum Phase {
     Watching(Option<(Instant, Departure)>),
     /// Its removal has been requested. It keeps receiving for as long as it can.
     Removed,
-    /// It has sent `Leave`, and is dropped at this time at the latest.
-    Leaving(Instant),
+    Leaving(Shutdown),
 }
 
 pub struct Viewer {
@@ -80,21 +80,20 @@ impl Client for Viewer {
     }
 
     fn advance(&mut self, shared: &mut Shared, now: Now, outbox: &mut Outbox) -> Activity {
-        let time = shared.context.get_run_time(now);
+        let (time, local_now) = (shared.context.get_run_time(now), self.host.get_local_now(now));
         if let Some((_, departure)) = self.get_departure().filter(|(due_time, _)| *due_time <= now.instant) {
             self.sink.recorder.close(&mut shared.recorder, time);
             self.phase = match departure {
                 Departure::Crash => return Activity::Stopped,
-                Departure::Leave => {
-                    let local_now = self.host.get_local_now(now);
-                    self.host.node_mut().leave(local_now);
-                    Phase::Leaving(now.instant + LINGER_TIMEOUT)
-                }
+                Departure::Leave => Phase::Leaving(Shutdown::new(local_now.instant)),
                 Departure::Removal => {
                     shared.removal_queue.push(self.index);
                     Phase::Removed
                 }
             };
+        }
+        if let Phase::Leaving(shutdown) = &mut self.phase {
+            shutdown.advance(self.host.node_mut(), local_now);
         }
         self.host.advance_node(now, outbox);
         self.sink.recorder.record_arrivals(time);
@@ -109,7 +108,7 @@ impl Client for Viewer {
             }
         }
         match self.phase {
-            Phase::Leaving(deadline) if deadline <= now.instant => Activity::Stopped,
+            Phase::Leaving(shutdown) if shutdown.has_timed_out(local_now.instant) => Activity::Stopped,
             _ if self.host.node().is_finished() => Activity::Finished,
             _ => Activity::Running,
         }
@@ -117,7 +116,7 @@ impl Client for Viewer {
 
     fn poll_timeout(&self, _context: &Context) -> Option<Instant> {
         let own_timeout = match self.phase {
-            Phase::Leaving(deadline) => Some(deadline),
+            Phase::Leaving(shutdown) => Some(self.host.get_true_instant(shutdown.get_deadline())),
             _ => self.get_departure().map(|(time, _)| time),
         };
         find_earliest([self.host.poll_node_timeout(), own_timeout])
