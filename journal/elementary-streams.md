@@ -48,6 +48,8 @@ So 6 Mbit/s takes 0.07% of a core instead of 0.05%.
 
 **Wrong guesses.** Any adaptation field without flags first counted as stuffing. Our own multiplexer reserves 8 such bytes at the start of each PES packet, so its long pictures
 always waited. A wrong hint was first noticed only in a picture that was still open, so a stream that began to split its pictures had every later one cut.
+By the standard, an access unit starts with the first zero of its start code. But `ffmpeg -c copy` leaves that zero of H.265 in the previous PES packet, so each picture got its
+predecessor's timestamp. The comparison of decoded pictures could not show that; a recording across an outage did.
 
 **Limits.** Until its second timestamp, H.265 without timestamps is assumed to have 60 pictures a second. B-frames of MPEG-4 part 2 without timestamps get them in decoding order.
 MP3 in the free format counts as damage. Field pictures were tested only with edited MPEG-2 headers, since ffmpeg encodes none.

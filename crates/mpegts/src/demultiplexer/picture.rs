@@ -64,7 +64,10 @@ impl PictureSplitter {
             };
             self.scan_index += distance;
             let role = classify_start_code(self.codec, &bytes[self.scan_index + START_CODE.len()..])?;
-            let (index, open) = (get_unit_start(self.codec, bytes, self.scan_index), &mut self.open);
+            // Where pictures start with their PES packets, a zero at the end of one is no part of the next start code.
+            let is_aligned = self.buffer.is_packet_start(0) && self.buffer.is_packet_start(self.scan_index);
+            let index = if is_aligned { self.scan_index } else { get_unit_start(self.codec, bytes, self.scan_index) };
+            let open = &mut self.open;
             if !std::mem::replace(&mut open.has_start_code, true) {
                 open.is_fragment = !is_zero(&bytes[..index]);
             }

@@ -2,7 +2,7 @@
 
 use blindrelay_mpegts::{AccessUnit, AudioCodec, Demultiplexer, DemultiplexerStats, PACKET_LENGTH, VideoCodec};
 
-use crate::{H264_AAC, H264_OPUS, decode_stream, demultiplex, encode_stream, is_ffmpeg_missing, multiplex};
+use crate::{H264_AAC, H264_OPUS, decode_stream, demultiplex, encode_stream, is_ffmpeg_missing, multiplex, run_ffmpeg};
 
 const PAYLOAD_LENGTH: usize = 184;
 /// With both timestamps.
@@ -161,6 +161,23 @@ fn audio_frames_may_span_or_share_pes_packets() {
         assert_eq!(units.len(), decode_stream(&source, "a").len(), "{options}");
         check_layouts(&units, options);
     }
+}
+
+/// When ffmpeg copies H.265, it leaves the first zero of each picture's start code in the previous PES packet.
+#[test]
+fn copied_h265_keeps_its_timestamps() {
+    if is_ffmpeg_missing() {
+        return;
+    }
+    let source = encode_stream(2, &format!("{H265} -an"));
+    let copy = run_ffmpeg("-f mpegts -i - -c copy -f mpegts -", &source);
+    let [expected, times] = [source, copy].map(|stream| {
+        let units = demultiplex([&stream[..]]).0.concat();
+        Vec::from_iter(
+            units.iter().map(|unit| (unit.presentation_time_us.abs_diff(units[0].presentation_time_us) + 500) / 1000),
+        )
+    });
+    assert_eq!(times, expected);
 }
 
 #[test]
