@@ -133,7 +133,9 @@ pub fn run_broadcast(mutator: &Mutator) -> bool {
             sender.distributor.handle_job_result(job.run());
         }
         sender.advance(now);
-        while let Some((route, signal)) = sender.distributor.poll_signal().or_else(|| sender.poll_reply(now, |_, _| true)) {
+        while let Some((route, signal)) =
+            sender.distributor.poll_signal().or_else(|| sender.poll_reply(now, |_, _| true))
+        {
             let receiver = &mut viewers[route.0[0] as usize].receiver;
             keys.edit_signal(mutator, &signal).iter().for_each(|signal| receiver.handle_signal(now, signal));
         }

@@ -86,7 +86,7 @@ impl Distributor {
         })
     }
 
-    /// Queues a finished job for [`poll_reply`](Self::poll_reply).
+    /// Queues a finished job for `poll_reply`.
     pub fn handle_job_result(&mut self, result: HandshakeResult) {
         match result.handshake {
             Some(handshake) => self.finished_handshakes.push_back((result.hello_id, handshake)),
