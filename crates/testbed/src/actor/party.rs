@@ -13,7 +13,6 @@ use super::client::{Activity, Client, Exit, Shared, Sink};
 use super::emulated_host::{EmulatedHost, Links};
 use super::transfer::DataSource;
 use super::{Context, Progress};
-use crate::live_input::LiveInput;
 use crate::media::{MediaSource, get_max_audio_length, number_renditions};
 use crate::plan::Member;
 use crate::record::{RunTime, SenderInfo, SenderRecorder};
@@ -34,7 +33,6 @@ pub struct Party {
     is_caller: bool,
     is_connected: bool,
     end: Option<Instant>,
-    live_input: LiveInput,
     shutdown: Option<Shutdown>,
 }
 
@@ -75,7 +73,6 @@ impl Party {
             is_caller,
             is_connected: false,
             end,
-            live_input: LiveInput::default(),
             shutdown: None,
         }
     }
@@ -118,7 +115,7 @@ impl Client for Party {
                     _ = self.host.node_mut().send_renditions(local_now, frames);
                 }
             } else {
-                while let Some(frames) = self.live_input.poll_frames(source, time, self.host.node(), local_now) {
+                while let Some(frames) = source.poll_renditions(time) {
                     if self.host.node_mut().send_renditions(local_now, number_renditions(&frames)).is_err() {
                         source.handle_refusal(&frames[0]);
                     }
@@ -156,11 +153,8 @@ impl Client for Party {
     }
 
     fn poll_timeout(&self, context: &Context) -> Option<Instant> {
-        let capture_time = self
-            .source
-            .as_ref()
-            .and_then(|source| self.live_input.poll_timeout(source))
-            .map(|time| context.get_instant(time));
+        let capture_time =
+            self.source.as_ref().and_then(MediaSource::poll_timeout).map(|time| context.get_instant(time));
         find_earliest([self.host.poll_node_timeout(), capture_time, self.get_deadline()])
     }
 
@@ -170,7 +164,6 @@ impl Client for Party {
 
     fn finish(self: Box<Self>, shared: &mut Shared, now: Now, exit: Exit) {
         shared.add_counters("call", &self.host.node().counters());
-        shared.add_counters("call", &self.live_input.counters);
         self.sink.finish(shared, shared.context.get_run_time(now), exit);
     }
 }
