@@ -78,13 +78,14 @@ fn calls_leave_a_lossy_slow_or_narrow_relay_within_4_seconds() {
 }
 
 /// Bounds the whole run, in which the link of a relay changes to `keys`. The video is asserted last.
-fn assert_calls_leave_relay(keys: &str) {
+fn assert_calls_leave_relay(keys: &str, first_seed_offset: u64) {
     let tail = format!(
         "link.sick = {{ {keys} }}
         event = [{{ at_s = 5, action = 'set_link', target = 'relay:random', link = 'sick' }}]
         expect = {{ 'calls.audio.all.delivered_percent' = {{ min = 99 }}, 'calls.video.all.frozen_percent' = {{ max = 3 }} }}"
     );
-    let scenario = Scenario::parse(&create_scenario(6, 18, "", &tail)).unwrap();
+    let mut scenario = Scenario::parse(&create_scenario(6, 18, "", &tail)).unwrap();
+    scenario.seed += first_seed_offset;
     let late_video_count = AtomicUsize::new(0);
     let sweep = Sweep::run(&scenario, SEED_COUNT, |scenario| {
         let mut report = simulate_judged(scenario, &FaultConfig::default());
@@ -99,18 +100,21 @@ fn assert_calls_leave_relay(keys: &str) {
 
 #[test]
 fn calls_leave_a_relay_that_is_lossy() {
-    assert_calls_leave_relay("loss_percent = 50, rtt_ms = 60");
+    assert_calls_leave_relay("loss_percent = 50, rtt_ms = 60", 0);
 }
 
 #[test]
 fn calls_leave_a_relay_that_is_slow() {
-    assert_calls_leave_relay("rtt_ms = 3000");
+    assert_calls_leave_relay("rtt_ms = 3000", 0);
 }
 
 #[test]
 #[should_panic(expected = "the video freezes too long")]
 fn calls_leave_a_relay_that_is_narrow() {
-    assert_calls_leave_relay("rtt_ms = 60, bandwidth_kbps = 400");
+    // About one seed of 20 shows the fault, so the search goes on until one does.
+    for first_seed_offset in (0..crate::MAX_SEARCHED_SEED_COUNT).step_by(SEED_COUNT) {
+        assert_calls_leave_relay("rtt_ms = 60, bandwidth_kbps = 400", first_seed_offset);
+    }
 }
 
 /// Forging costs a real relay so much CPU time that its links seem narrow at first. It still forwards probes afterwards.

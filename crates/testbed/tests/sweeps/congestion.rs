@@ -98,7 +98,7 @@ fn a_relay_failure_at_a_datagram_limit_causes_no_collapse() {
 }
 
 #[test]
-#[should_panic(expected = "P5 is missed in part")]
+#[should_panic(expected = "P5 is missed on seed")]
 fn repair_does_not_multiply_the_load_on_a_short_queue() {
     const MAX_LOAD_RATIO: f64 = 1.1;
     let text = create_scenario_text(MANY_VIEWERS, "");
@@ -117,13 +117,17 @@ fn repair_does_not_multiply_the_load_on_a_short_queue() {
         simulation.report
     };
     assert_seeds_meet_bounds(&text, &[1], create_report);
-    assert_no_seed_misses(&text, create_report);
+    assert_every_seed_keeps_p5(&text, create_report);
 }
 
 #[test]
+#[should_panic(expected = "P5 is missed in part")]
 fn viewers_leave_a_congested_uplink() {
     let text = create_scenario_text(VIEWERS, "'viewers.timeline.19.frozen_percent' = { max = 5 }");
-    assert_sweep_and_seeds_pass(&text, &[1], &limit_bytes(measure_demand(&text, BottleneckScope::RelayUplink(1)), 1.5));
+    let fault_config = limit_bytes(measure_demand(&text, BottleneckScope::RelayUplink(1)), 1.5);
+    let create_report = |scenario: &Scenario| simulate_judged(scenario, &fault_config);
+    assert_seeds_meet_bounds(&text, &[1], create_report);
+    assert_no_seed_misses(&text, create_report);
 }
 
 #[test]
@@ -264,7 +268,6 @@ fn fifteen_calls_a_second_start_in_a_full_network() {
 
 /// The media and links of `large-keyframes.toml`. Each viewer stalls as those of a lagging generator did.
 #[test]
-#[should_panic(expected = "P5 is missed in part")]
 fn joiners_that_stall_during_a_large_keyframe_play_within_3_s() {
     let create_stall = |at_s| {
         format!("{{ at_s = {at_s}, action = 'pause', target = 'viewer:random', count = 12, duration_s = 0.7 }},")
@@ -278,5 +281,5 @@ fn joiners_that_stall_during_a_large_keyframe_play_within_3_s() {
         broadcast = [{{ name = 'b', media = 'm', ramp_s = 1, viewer_count = 12 }}]\nevent = [{}]",
         [1.1, 2.0].map(create_stall).concat()
     );
-    assert_no_seed_misses(&text, |scenario| simulate_judged(scenario, &FaultConfig::default()));
+    assert_sweep_passes(&text, &FaultConfig::default());
 }

@@ -77,3 +77,21 @@ fn assert_no_seed_misses(text: &str, create_report: impl Fn(&Scenario) -> Report
         panic!("P5 is missed in part: {details}");
     }
 }
+
+/// For a test that is expected to fail with "P5 is missed on seed". It asserts the bounds and the other promises on
+/// [`SEED_COUNT`] seeds, and then searches for a seed that misses any part of P5.
+#[track_caller]
+fn assert_every_seed_keeps_p5(text: &str, create_report: impl Fn(&Scenario) -> Report + Sync) {
+    let scenario = Scenario::parse(text).unwrap();
+    let sweep = Sweep::run(&scenario, SEED_COUNT, |scenario| {
+        let report = create_report(scenario);
+        assert!(report.list_violations().iter().all(|violation| violation.starts_with("P5")), "{report}");
+        report
+    });
+    assert!(sweep.bounds.iter().all(|bound| bound.is_met), "{sweep}");
+    for seed in scenario.seed..scenario.seed + MAX_SEARCHED_SEED_COUNT {
+        let violations = create_report(&Scenario { seed, ..scenario.clone() }).list_violations();
+        assert!(violations.iter().all(|violation| violation.starts_with("P5")), "{violations:?}");
+        assert!(violations.is_empty(), "P5 is missed on seed {seed}: {violations:?}");
+    }
+}
