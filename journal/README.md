@@ -357,3 +357,10 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-call-data-collapses-audio](bug-call-data-collapses-audio.md) | Data frames in a call harmed its live audio |
 | [bug-live-input-sealed-late](bug-live-input-sealed-late.md) | A paused call party output stale frames |
 | [bug-live-input-waits-for-video](bug-live-input-waits-for-video.md) | A live publisher dropped audio to wait for its video (partly open) |
+
+## Ground work for 0.4.0
+
+| Entry | Subject |
+| --- | --- |
+| [ci-time](ci-time.md) | Concurrent jobs and test binaries |
+| [bug-open-input-faults](bug-open-input-faults.md) | What declared input, reliable call data and wire version 4 left open |

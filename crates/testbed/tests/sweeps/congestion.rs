@@ -7,8 +7,8 @@ use blindrelay_testbed::scenario::Scenario;
 use blindrelay_testbed::sim::{Bottleneck, BottleneckScope, FaultConfig, simulate};
 
 use crate::{
-    SEED_COUNT, assert_no_seed_misses, assert_seeds_meet_bounds, assert_seeds_pass, assert_sweep_and_seeds_pass,
-    assert_sweep_passes, simulate_judged,
+    SEED_COUNT, assert_every_seed_keeps_p5, assert_no_seed_misses, assert_seeds_meet_bounds, assert_seeds_pass,
+    assert_sweep_and_seeds_pass, assert_sweep_passes, simulate_judged,
 };
 
 const VIEWERS: &str = "broadcast = [{ name = 'b', media = 'video', ramp_s = 2, viewer_count = 30 }]";

@@ -1,0 +1,25 @@
+# CI's time
+
+**Problem.** `.ci/run` took 2,411 s on 32 cores. Its steps ran in turn, and so did the test binaries, most of which wait in real time or have one long test.
+
+Before, at `418123f`, on an empty build directory, while other builds shared the machine:
+
+| Step | Seconds |
+| --- | --- |
+| Tools | 103 |
+| Format, lints, licenses and rustdoc | 155 |
+| `cargo test --workspace` | 1,354, of which the build 121, `narrow_uplink` 333, `sweeps` 178, `known_issues` 176, `scenario_seeds` 147 and `commands` 115 |
+| Planted defects | 238 |
+| The player's build and tests | 67 and 393 |
+| Reproductions | 226 |
+| Fuzz targets and experiments | 169 and 93 |
+| Total | 2,798 |
+
+| Option | Outcome |
+| --- | --- |
+| nextest | Not tried. It is not the README's command, and some tests share a mutex within their process |
+| Several `cargo test --workspace` whose runner claims each binary once | Chosen. There is no list of binaries to keep |
+| `opt-level = 3` for the simulator's crates | Kept. One test took 25.6 s instead of 30.2 s, in one run; the profile is flat |
+| Lints at the idle scheduling policy | Failed. Clippy took 557 s, competing with the simulator's threads. They run at niceness 15 |
+| `--test defects` in the shared build directory | Failed. It rebuilt every dependency, and held the directory's lock for 576 s |
+| The simulator beside the tests in real time | 850 s on a shared machine, but three tests on real sockets failed. The simulator now follows them |
