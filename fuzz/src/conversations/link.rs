@@ -131,7 +131,7 @@ fn recover_keys(initiation: &[u8], response: &[u8]) -> [AesGcmSivKey; 2] {
     let mut handshake =
         Handshake::new(pattern, &[b"blindrelay link", version_and_connection_id].concat(), &mut entropy);
     // The feature bits, and an empty request.
-    handshake.write_message(&[0, 0]).unwrap();
+    handshake.write_message(&blindrelay_proto::codec::encode(&(EndpointConfig::default().features, 0u8))).unwrap();
     handshake.read_message(&response[PREFIX_LENGTH..]).expect("recover_keys repeats the client's handshake");
     let secrets = handshake.split();
     [secrets.sending, secrets.receiving]
