@@ -45,6 +45,7 @@ of its time, and its figures are not updated. The [docs](../README.md#documentat
 | [controller](controller.md) | One congestion controller that fits a token bucket |
 | [overload](overload.md) | A shared queue that counts datagrams |
 | [shared-queues](shared-queues.md) | Finding a shared queue in time |
+| [fair-degradation](fair-degradation.md) | Sharing a shortage by rendition; unfinished |
 | [joins](joins.md) | Joins on bad links, and the cost of repair |
 | [relay-selection](relay-selection.md) | Leaving a bad relay by comparing it with another |
 | [zones](zones.md) | Keeping a failover from filling the link between zones |
