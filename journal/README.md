@@ -365,3 +365,4 @@ Language models wrote these reviews. None is an outside audit.
 | --- | --- |
 | [ci-time](ci-time.md) | Concurrent jobs and test binaries |
 | [bug-open-input-faults](bug-open-input-faults.md) | What declared input, reliable call data and wire version 4 left open |
+| [key-distributors](key-distributors.md) | Admission in processes that outlive the sender |

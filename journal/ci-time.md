@@ -23,3 +23,15 @@ Before, at `418123f`, on an empty build directory, while other builds shared the
 | Lints at the idle scheduling policy | Failed. Clippy took 557 s, competing with the simulator's threads. They run at niceness 15 |
 | `--test defects` in the shared build directory | Failed. It rebuilt every dependency, and held the directory's lock for 576 s |
 | The simulator beside the tests in real time | 850 s on a shared machine, but three tests on real sockets failed. The simulator now follows them |
+
+After, in one run on an empty build directory and a shared machine: 938 s, which misses the target of 900. A fuzz target failed, so the experiments did not run.
+
+| Step | Start, s | Seconds |
+| --- | --- | --- |
+| Format, lints and rustdoc | 1 | 394 |
+| The tests' build | 1 | 193 |
+| Tests in real time | 194 | 224 |
+| Reproductions | 194 | 109 |
+| The player's tests | 194 | 366 |
+| Planted defects | 419 | 209 |
+| The simulator's tests | 419 | About 519 |
