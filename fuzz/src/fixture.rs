@@ -77,6 +77,7 @@ impl Fixture {
                 identity: *identity.public(),
             };
             ViewerAccess {
+                channel_secret: None,
                 organization: organization.public().signing,
                 bootstrap: vec![relays[usize::from(index)].1].into(),
                 ticket: administrator.sign(ticket),

@@ -72,6 +72,7 @@ pub fn get_role_name(role: Role) -> &'static str {
         Role::Publisher(_) => "publisher",
         Role::Reporter => "reporter",
         Role::Monitor => "monitor",
+        Role::Distributor => "distributor",
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod bitrate;
 mod call;
+mod distributor;
 pub mod driver;
 mod publisher;
 mod relay_connection;
@@ -19,6 +20,7 @@ pub use blindrelay_session::FailoverReason;
 pub use call::{
     CallEnd, CallEvent, CallNode, CallState, HostNetwork, PolledCalls, ReadCounter, RelayBudget, TransferObserver,
 };
+pub use distributor::{ChannelStatus, DistributorConfig, DistributorNode};
 pub use publisher::{
     InputMode, InputObserver, InputStats, PublisherConfig, PublisherEnd, PublisherEvent, PublisherNode, PublisherState,
     PublisherStatus, UplinkStatus,

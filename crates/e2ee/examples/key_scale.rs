@@ -9,7 +9,8 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use blindrelay_e2ee::{BroadcastReceiver, BroadcastSender, Frame, HandshakeJob, HandshakeResult};
+use blindrelay_e2ee::{BroadcastReceiver, BroadcastSender, Frame, HandshakeJob, HandshakeResult, StreamOrigin};
+use blindrelay_proto::distribution::Clearance;
 use blindrelay_proto::{Entropy, Now, Route, Serial, Track};
 
 use crate::organization::{Organization, get_now, get_subscriber_id};
@@ -75,7 +76,9 @@ impl Benchmark {
         let mut replies = Vec::new();
         loop {
             self.call_sender(|sender, now| {
-                replies.extend(std::iter::from_fn(|| sender.poll_reply(now, |_, _| true)).map(|(_, reply)| reply))
+                replies.extend(
+                    std::iter::from_fn(|| sender.poll_reply(now, |_| Clearance::Exclusive)).map(|(_, reply)| reply),
+                )
             });
             if replies.len() == receivers.len() {
                 break;

@@ -5,12 +5,13 @@
 use std::sync::Arc;
 
 use blindrelay_proto::bundle::FrameHeader;
+use blindrelay_proto::distribution::ShareLabel;
 use blindrelay_proto::id::{hash_parts, truncate};
 use blindrelay_proto::key_update::NodeName;
 use blindrelay_proto::{Instant, KeyUpdate, Signature, StreamHeader, StreamId, VerifyingKey};
 use blindrelay_sframe::{Header, KeyMaterial, OpeningKey, SealingKey};
 
-pub use crate::epoch::{Epoch, split_key_id};
+pub use crate::epoch::{Epoch, derive_generation_secret, split_key_id};
 pub use crate::plaintext::decode_plaintext;
 pub use crate::wrap::{SecretKey, unwrap_key, wrap_key};
 pub use blindrelay_sframe::BaseKey;
@@ -63,6 +64,10 @@ pub enum SecretName {
         /// The first generation whose update uses this key.
         generation: u64,
     },
+    /// The channel secret.
+    Channel,
+    /// The share of a generation, which opens frames only together with the channel secret.
+    Share(ShareLabel),
     /// The base key of the [`Epoch`] with this key ID. At step 0 it is the generation secret.
     Epoch(u64),
     /// The AEAD key of the epoch with this key ID.

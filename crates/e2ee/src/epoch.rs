@@ -1,6 +1,12 @@
 //! Epochs: a generation and a ratchet step, packed in the SFrame key ID as in RFC 9605, section 5.1.
 
+use blindrelay_proto::distribution::ShareLabel;
+use blindrelay_proto::identity::derive_secret;
+use blindrelay_proto::{ChannelSecret, StreamId};
 use blindrelay_sframe::{BaseKey, CipherSuite, KeyMaterial};
+use zeroize::Zeroizing;
+
+use crate::wrap::SecretKey;
 
 const SUITE: CipherSuite = CipherSuite::Aes128GcmSivSha256;
 /// The number of low key ID bits that hold the ratchet step. A generation never lives for 2^5 steps.
@@ -9,6 +15,18 @@ const STEP_BITS: u32 = 5;
 /// Returns the generation and the ratchet step that `key_id` names.
 pub fn split_key_id(key_id: u64) -> (u64, u64) {
     (key_id >> STEP_BITS, key_id % (1 << STEP_BITS))
+}
+
+/// Returns the secret of the generation `label` of `channel`.
+pub fn derive_generation_secret(
+    share: &[u8; 16],
+    channel_secret: &ChannelSecret,
+    channel: &StreamId,
+    label: ShareLabel,
+) -> SecretKey {
+    let numbers = [label.incarnation.to_be_bytes(), label.generation.to_be_bytes()];
+    let input = Zeroizing::new([share, &channel_secret.as_bytes()[..], &channel.0, numbers.as_flattened()].concat());
+    derive_secret(&input, "blindrelay generation secret")
 }
 
 /// The base key of one key ID.

@@ -23,8 +23,9 @@ mod wrap;
 
 pub use audit::KeyLog;
 pub use broadcast::{
-    Announcement, BroadcastReceiver, BroadcastSender, Distributor, FRESHNESS_WINDOW, HandshakeJob, HandshakeResult,
-    ReceiverEvent, Refusal, SenderEvent, SenderStats, SliceError, split_hello,
+    AcceptedSender, Announcement, BroadcastReceiver, BroadcastSender, Distributor, DistributorReport, FRESHNESS_WINDOW,
+    HandshakeJob, HandshakeResult, KeyStreamRequest, KeyStreamSender, Offer, OfferHandshake, OfferSession,
+    ReceiverEvent, Refusal, SenderEvent, SenderStats, SliceError, StreamOrigin, split_hello,
 };
 pub use call::{
     AnswerMode, CallEnd, CallEvent, CallId, CallSession, KEEP_ALIVE_INTERVAL, OutputCheck, PathProposal, SafetyCode,

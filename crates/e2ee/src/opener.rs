@@ -128,6 +128,13 @@ impl FrameOpener {
         }
     }
 
+    /// Erases the epochs from `generation` on, unless one of them has opened a frame. Returns whether it did.
+    pub fn discard_unused_epochs(&mut self, generation: u64) -> bool {
+        let is_unused = self.active.as_ref().is_none_or(|(key_id, _)| split_key_id(*key_id).0 < generation);
+        self.epochs.retain(|epoch| !is_unused || epoch.generation() < generation);
+        is_unused
+    }
+
     /// Returns whether `bundle` has a new frame whose age only the answer to another challenge can decide.
     pub fn has_doubtful_frame(&self, now: Instant, bundle: &Bundle<'_>, request_delay: Duration) -> bool {
         bundle.frames().any(|(header, ciphertext)| {

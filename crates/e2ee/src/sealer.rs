@@ -45,6 +45,8 @@ pub struct FrameSealer {
     /// A buffer that `seal_frame` reuses.
     plaintext: Zeroizing<Vec<u8>>,
     pub layers: LayerTable,
+    /// The newest key update that relays must have, if the stream's updates are not numbered like the generations.
+    pub bundle_generation: Option<u64>,
 }
 
 impl FrameSealer {
@@ -62,6 +64,7 @@ impl FrameSealer {
             ciphertexts: Vec::new(),
             plaintext: Zeroizing::default(),
             layers: LayerTable::default(),
+            bundle_generation: None,
         }
     }
 
@@ -162,7 +165,7 @@ impl FrameSealer {
     }
 
     /// Encodes the open bundle, signed by `signer` if there is one, and opens the next.
-    /// The bundle carries `heartbeat` if it has no frames, or if that reports an admission delay.
+    /// The bundle carries `heartbeat` if it has no frames, or if that reports an admission delay or a silent distributor.
     pub fn finish_bundle(&mut self, signer: Option<&Identity>, heartbeat: Option<Heartbeat>) -> Bytes {
         self.finish_partial_bundle(signer, heartbeat, &[])
     }
@@ -181,9 +184,11 @@ impl FrameSealer {
             keyframe_layers: renditions.filter(|frame| frame.frame.is_keyframe).map(OutgoingFrame::get_layer).collect(),
         };
         let extensions = pending_renditions.encode();
-        let heartbeat = heartbeat.filter(|heartbeat| self.frames.is_empty() || heartbeat.admission_delay_ms > 0);
+        let heartbeat = heartbeat.filter(|heartbeat| {
+            self.frames.is_empty() || heartbeat.admission_delay_ms > 0 || heartbeat.silent_distributors != 0
+        });
         self.bundle_count += 1;
-        let generation = self.get_generation();
+        let generation = self.bundle_generation.unwrap_or(self.get_generation());
         let frames =
             self.frames.drain(..).map(|(header, range)| SealedFrame { header, ciphertext: &self.ciphertexts[range] });
         let scope = self.auditor.scope;

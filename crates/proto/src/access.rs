@@ -9,6 +9,7 @@ use zeroize::Zeroizing;
 
 use crate::codec::decode;
 use crate::credential::{Delegated, Pass, Ticket};
+use crate::distribution::ChannelSecret;
 use crate::endpoint::{Contact, HostName, NodeEndpoint, Reachable, implement_reachable, split_covering_sample};
 use crate::entropy::Entropy;
 use crate::id::StreamId;
@@ -102,6 +103,9 @@ pub struct TicketFile {
     pub ticket: Delegated<Ticket>,
     /// The secret of the ticket's identity, unless the subscriber brought their own key.
     pub identity: Option<Identity>,
+    /// The channel's secret. Without it, the viewer uses only the publisher's embedded key distributor.
+    #[serde(skip)]
+    pub channel_secret: Option<ChannelSecret>,
 }
 
 impl TicketFile {
@@ -119,17 +123,17 @@ impl TicketFile {
             (Kind::Ticket, _) => return Ok(decode(body)?),
             (found, _) => return Err(FormatError::Kind { expected: Kind::Ticket, found }),
         };
-        Ok(Self { organization, bootstrap: contacts.into(), ticket, identity })
+        Ok(Self { organization, bootstrap: contacts.into(), ticket, identity, channel_secret: None })
     }
 
     /// Combines the ticket with its own secret, or else with `own_key`.
     pub fn into_access(self, own_key: Option<Identity>) -> Result<ViewerAccess, FormatError> {
-        let Self { organization, bootstrap, ticket, identity } = self;
+        let Self { organization, bootstrap, ticket, identity, channel_secret } = self;
         let identity = identity.or(own_key).ok_or(FormatError::KeyRequired)?;
         if ticket.get_unverified().identity != *identity.public() {
             return Err(FormatError::KeyIncorrect);
         }
-        Ok(ViewerAccess { organization, bootstrap, ticket, identity })
+        Ok(ViewerAccess { organization, bootstrap, ticket, identity, channel_secret })
     }
 }
 
@@ -145,11 +149,13 @@ pub struct ViewerAccess {
     pub ticket: Delegated<Ticket>,
     /// The secret of the ticket's identity.
     pub identity: Identity,
+    /// The channel's secret. Without it, the viewer uses only the publisher's embedded key distributor.
+    pub channel_secret: Option<ChannelSecret>,
 }
 
 impl From<ViewerAccess> for TicketFile {
-    fn from(ViewerAccess { organization, bootstrap, ticket, identity }: ViewerAccess) -> Self {
-        Self { organization, bootstrap, ticket, identity: Some(identity) }
+    fn from(ViewerAccess { organization, bootstrap, ticket, identity, channel_secret }: ViewerAccess) -> Self {
+        Self { organization, bootstrap, ticket, identity: Some(identity), channel_secret }
     }
 }
 

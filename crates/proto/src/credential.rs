@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::distribution::ChannelSecret;
 use crate::id::{InviteId, Serial, StreamId, SubscriberId};
 use crate::identity::{Identity, PublicIdentity};
 use crate::signed::{Signable, Signed};
@@ -18,6 +19,8 @@ pub enum Role {
     Reporter,
     /// Reads the status of nodes and channels, and changes nothing.
     Monitor,
+    /// Admits the viewers of every channel, if the manifest lists it.
+    Distributor,
 }
 
 /// The organization's statement that `identity` has `role` until `expiry`.
@@ -70,13 +73,17 @@ pub struct Signer {
     pub credential: Signed<Credential>,
     /// The holder's secret.
     pub identity: Identity,
+    /// The secret of a publisher's channel. Without it, the publisher uses no external key distributor.
+    /// It is no part of this type's encoding.
+    #[serde(skip)]
+    pub channel_secret: Option<ChannelSecret>,
 }
 
 impl Signer {
     /// Issues a credential for `identity`, signed by `organization`.
     pub fn issue(organization: &Identity, identity: Identity, role: Role, expiry: UnixTime) -> Self {
         let credential = Signed::new(Credential { role, identity: *identity.public(), expiry }, organization);
-        Self { credential, identity }
+        Self { credential, identity, channel_secret: None }
     }
 
     /// Signs `record` and attaches the credential.

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, DecodeError};
+use crate::distribution::ShareLabel;
 use crate::id::StreamId;
 use crate::identity::{Identity, Signature};
 use crate::stream::Incarnation;
@@ -75,6 +76,8 @@ pub struct Wrap<'a> {
 pub struct UpdateBody<'a> {
     /// Counts the incarnation's updates from 1.
     pub generation: u64,
+    /// On a key stream: the generation whose share takes the place of the generation secret, if the update carries one.
+    pub label: Option<ShareLabel>,
     /// The height of the root.
     pub height: u8,
     /// The incarnation's signature over the generation secret.
@@ -97,6 +100,8 @@ pub struct UpdateBody<'a> {
 pub struct KeySlice<'a> {
     /// The incarnation, leaf and generation of this slice.
     pub cursor: KeyCursor,
+    /// On a key stream: the generation whose share takes the place of the generation secret, if the update carries one.
+    pub label: Option<ShareLabel>,
     /// The height of the root.
     pub height: u8,
     /// The incarnation's signature over the generation secret.
@@ -121,6 +126,7 @@ struct Contents {
     bytes: Bytes,
     incarnation: u64,
     generation: u64,
+    label: Option<ShareLabel>,
     commitment: Signature,
     wrapped_secret: WrappedKey,
     evicted_leaves: Vec<u32>,
@@ -180,15 +186,29 @@ impl KeyUpdate {
             return None;
         }
         let wraps = bytes.slice_ref(body.wraps);
-        let UpdateBody { generation, commitment, wrapped_secret, evicted_leaves, .. } = body;
-        let contents =
-            Contents { bytes, incarnation, generation, commitment, wrapped_secret, evicted_leaves, nodes, wraps };
+        let UpdateBody { generation, label, commitment, wrapped_secret, evicted_leaves, .. } = body;
+        let contents = Contents {
+            bytes,
+            incarnation,
+            generation,
+            label,
+            commitment,
+            wrapped_secret,
+            evicted_leaves,
+            nodes,
+            wraps,
+        };
         Some(Self(Arc::new(contents)))
     }
 
     /// Returns the generation's number. An incarnation's updates are numbered consecutively from 1.
     pub fn generation(&self) -> u64 {
         self.0.generation
+    }
+
+    /// Returns the label of the share that the update carries, if it carries one.
+    pub fn label(&self) -> Option<ShareLabel> {
+        self.0.label
     }
 
     /// Returns the encoding that [`verify`](Self::verify) accepts.
@@ -222,10 +242,15 @@ impl KeyUpdate {
             node = &contents.nodes[(node.first_child_index + offset) as usize];
         }
         let cursor = KeyCursor { incarnation: contents.incarnation, leaf, next_generation: contents.generation };
-        let slice =
-            KeySlice { cursor, height, commitment: contents.commitment, wraps: wraps[..wrap_count].as_flattened() };
-        // The cursor, the height and the length prefix take at most 28 bytes.
-        let mut buffer = Vec::with_capacity(28 + SIGNATURE_LENGTH + slice.wraps.len());
+        let slice = KeySlice {
+            cursor,
+            label: contents.label,
+            height,
+            commitment: contents.commitment,
+            wraps: wraps[..wrap_count].as_flattened(),
+        };
+        // The cursor, the label, the height and the length prefix take at most 49 bytes.
+        let mut buffer = Vec::with_capacity(49 + SIGNATURE_LENGTH + slice.wraps.len());
         postcard::to_extend(&slice, &mut buffer).expect("a vector grows as required");
         buffer.into()
     }

@@ -55,6 +55,9 @@ impl RosterEntry {
     }
 }
 
+/// A key distributor in the manifest. Its keys are those of its credential.
+pub type DistributorEntry = RosterEntry;
+
 define_byte_array!(
     /// Identifies one signed manifest. Only the organization chooses the input, so 16 bytes suffice.
     ManifestHash, 16
@@ -117,6 +120,10 @@ pub struct Manifest {
     pub bootstrap_names: Vec<HostName>,
     /// The manifests that this one descends from, and the forks that it discards. They tell a successor from a fork.
     pub predecessors: Vec<ManifestHash>,
+    /// The key distributors. Publishers use the first [`MAX_DISTRIBUTOR_COUNT`](crate::distribution::MAX_DISTRIBUTOR_COUNT).
+    /// Format version 3 encodes them after the other fields.
+    #[serde(skip)]
+    pub distributors: Vec<DistributorEntry>,
 }
 
 impl Signed<Manifest> {
@@ -188,7 +195,30 @@ struct ManifestVersion1 {
 
 impl Signable for Manifest {
     const CONTEXT: &'static str = "blindrelay manifest";
+    const VERSION: u8 = 3;
 
+    fn select_version(&self) -> u8 {
+        if self.distributors.is_empty() { 2 } else { 3 }
+    }
+
+    fn serialize_version<S: Serializer>(&self, version: u8, serializer: S) -> Result<S::Ok, S::Error> {
+        match version {
+            1 => self.serialize_version_1(serializer),
+            2 => self.serialize(serializer),
+            _ => (self, &self.distributors).serialize(serializer),
+        }
+    }
+
+    fn deserialize_version<'de, D: Deserializer<'de>>(version: u8, deserializer: D) -> Result<Self, D::Error> {
+        match version {
+            1 => Self::deserialize_version_1(deserializer),
+            2 => Self::deserialize(deserializer),
+            _ => Deserialize::deserialize(deserializer).map(|(fields, distributors)| Self { distributors, ..fields }),
+        }
+    }
+}
+
+impl Manifest {
     fn serialize_version_1<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let fields = ManifestVersion1 {
             version: self.version,

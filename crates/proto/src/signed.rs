@@ -3,7 +3,7 @@
 use std::fmt;
 use std::marker::PhantomData;
 
-use serde::de::{self, DeserializeOwned, SeqAccess};
+use serde::de::{self, DeserializeOwned, DeserializeSeed, SeqAccess};
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -18,16 +18,21 @@ const MAX_ELEMENT_COUNT: usize = 4;
 pub trait Signable: Serialize + DeserializeOwned {
     /// Separates this type's signatures from those of every other type.
     const CONTEXT: &'static str;
-    /// The format version of new records. Every version from 1 to this one decodes and verifies.
+    /// The newest format version. Every version from 1 to this one decodes and verifies.
     const VERSION: u8 = 2;
 
-    /// Serializes a record that was signed in version 1. A type overrides this if its fields have changed since.
-    fn serialize_version_1<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+    /// Returns the version in which to sign this record.
+    fn select_version(&self) -> u8 {
+        Self::VERSION
+    }
+
+    /// Serializes a record that was signed in `version`. A type overrides this if its fields have changed.
+    fn serialize_version<S: Serializer>(&self, _version: u8, serializer: S) -> Result<S::Ok, S::Error> {
         self.serialize(serializer)
     }
 
-    /// The inverse of [`serialize_version_1`](Self::serialize_version_1).
-    fn deserialize_version_1<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+    /// The inverse of [`serialize_version`](Self::serialize_version).
+    fn deserialize_version<'de, D: Deserializer<'de>>(_version: u8, deserializer: D) -> Result<Self, D::Error> {
         Self::deserialize(deserializer)
     }
 }
@@ -81,7 +86,7 @@ impl<T: Signable> Signed<T> {
 
     /// Signs `body` and `extensions` with `identity`.
     pub fn with_extensions(body: T, extensions: Vec<Extension>, identity: &Identity) -> Self {
-        let content = Content { version: T::VERSION, body, extensions };
+        let content = Content { version: body.select_version(), body, extensions };
         let signature = identity.sign(T::CONTEXT, &[&encode(&content)]);
         Self { content, signature }
     }
@@ -126,25 +131,29 @@ impl<T: Signable> Signed<T> {
     }
 }
 
-struct Version1<T>(T);
+/// A body with the version in which it is encoded.
+struct Versioned<T>(u8, T);
 
-impl<T: Signable> Serialize for Version1<&T> {
+impl<T: Signable> Serialize for Versioned<&T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.0.serialize_version_1(serializer)
+        self.1.serialize_version(self.0, serializer)
     }
 }
 
-impl<'de, T: Signable> Deserialize<'de> for Version1<T> {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        T::deserialize_version_1(deserializer).map(Self)
+impl<'de, T: Signable> DeserializeSeed<'de> for Versioned<PhantomData<T>> {
+    type Value = T;
+
+    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<T, D::Error> {
+        T::deserialize_version(self.0, deserializer)
     }
 }
 
 impl<T: Signable> Serialize for Content<T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let body = Versioned(self.version, &self.body);
         match self.version {
-            1 => (self.version, Version1(&self.body)).serialize(serializer),
-            _ => (self.version, &self.body, &self.extensions).serialize(serializer),
+            1 => (self.version, body).serialize(serializer),
+            _ => (self.version, body, &self.extensions).serialize(serializer),
         }
     }
 }
@@ -176,20 +185,22 @@ impl<'de, T: Signable> de::Visitor<'de> for SignedVisitor<T> {
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut elements: A) -> Result<Signed<T>, A::Error> {
         let version: u8 = read_element(&mut elements)?;
-        let content = if version == 1 {
-            let Version1(body) = read_element(&mut elements)?;
-            Content { version, body, extensions: Vec::new() }
-        } else if (2..=T::VERSION).contains(&version) {
-            Content { version, body: read_element(&mut elements)?, extensions: read_element(&mut elements)? }
-        } else {
+        if !(1..=T::VERSION).contains(&version) {
             return Err(de::Error::invalid_value(de::Unexpected::Unsigned(version.into()), &self));
-        };
+        }
+        let body = elements.next_element_seed(Versioned(version, PhantomData))?.ok_or_else(create_truncation_error)?;
+        let extensions = if version == 1 { Vec::new() } else { read_element(&mut elements)? };
+        let content = Content { version, body, extensions };
         Ok(Signed { content, signature: read_element(&mut elements)? })
     }
 }
 
 fn read_element<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(elements: &mut A) -> Result<T, A::Error> {
-    elements.next_element()?.ok_or_else(|| de::Error::custom("the signed record is truncated"))
+    elements.next_element()?.ok_or_else(create_truncation_error)
+}
+
+fn create_truncation_error<E: de::Error>() -> E {
+    E::custom("the signed record is truncated")
 }
 
 #[cfg(test)]

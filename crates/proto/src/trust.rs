@@ -4,8 +4,9 @@ use std::sync::{Arc, RwLock};
 
 use crate::codec::decode;
 use crate::credential::{Credential, Delegable, Delegated, TrustError};
+use crate::distribution::MAX_DISTRIBUTOR_COUNT;
 use crate::identity::VerifyingKey;
-use crate::manifest::{Manifest, ManifestHash, ManifestId};
+use crate::manifest::{DistributorEntry, Manifest, ManifestHash, ManifestId};
 use crate::manifest_set::ManifestSet;
 use crate::signed::Signed;
 use crate::time::UnixTime;
@@ -177,6 +178,12 @@ impl Trust {
     /// Iterates over the signing keys of all revoked credentials, in ascending order.
     pub fn list_revoked_keys(&self) -> impl Iterator<Item = &VerifyingKey> {
         self.manifests.iter().flat_map(|manifests| &manifests.revoked)
+    }
+
+    /// Iterates over the key distributors that a publisher may use.
+    pub fn list_distributors(&self) -> impl Iterator<Item = &DistributorEntry> {
+        let listed = self.manifest().into_iter().flat_map(|manifest| &manifest.distributors);
+        listed.filter(|entry| !self.is_revoked(&entry.signing_key)).take(MAX_DISTRIBUTOR_COUNT)
     }
 
     /// Checks the signature, expiry and revocation of `signed`.

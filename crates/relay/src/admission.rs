@@ -1,6 +1,6 @@
 //! Who gets service: holders of a ticket, pass or credential, and the relays of the manifest.
 
-use blindrelay_proto::{Credential, Role, StreamId, Trust, TrustError, UnixTime, VerifyingKey};
+use blindrelay_proto::{Credential, DistributorId, Role, StreamId, Trust, TrustError, UnixTime, VerifyingKey};
 use blindrelay_session::message::{Admission, Hello, PROOF_CONTEXT};
 
 /// What a peer does on its link.
@@ -68,8 +68,16 @@ impl Grant {
                     Role::Publisher(channel) => (PeerRole::Publisher, channel),
                     Role::Reporter => (PeerRole::Reporter, StreamId::for_line(&credential.identity.signing)),
                     Role::Administrator | Role::Monitor => (PeerRole::Administrator, hello.stream),
+                    Role::Distributor => return Err(TrustError::Unauthorized),
                 };
                 create(role, credential.identity.signing, credential, credential.expiry, stream)?
+            }
+            Admission::Distributor { credential, channel } => {
+                let credential = trust.verify_credential(credential, wall)?;
+                let key = (credential.role == Role::Distributor).then_some(credential.identity.signing);
+                let key = key.ok_or(TrustError::Unauthorized)?;
+                let stream = DistributorId::for_key(&key).get_key_stream(channel);
+                create(PeerRole::Publisher, key, credential, credential.expiry, stream)?
             }
             Admission::Relay(key) => Self { role: PeerRole::Child, key: *key, issuer: None },
             Admission::Transit(key) => Self { role: PeerRole::Transit, key: *key, issuer: None },

@@ -2,6 +2,7 @@
 
 mod bundle_queue;
 mod input_priority;
+mod key_streams;
 mod peers;
 mod pressure;
 mod small_streams;
@@ -32,6 +33,7 @@ use crate::line::{CallLoad, Line};
 use crate::manifest::ManifestMessages;
 
 /// Limits of one worker.
+const MAX_STREAM_COUNT: usize = 16_384;
 const MAX_NON_VIEWER_LINK_COUNT: usize = 32_768;
 const MAX_ANONYMOUS_LINK_COUNT: usize = 4096;
 /// Messages per second from a viewer or source.
@@ -68,6 +70,8 @@ enum StreamKey {
 
 struct Peer {
     stream: StreamKey,
+    /// The key streams that a viewer follows on the same link.
+    key_streams: Vec<StreamKey>,
     grant: Grant,
     message_limit: RateLimit,
 }
@@ -391,6 +395,9 @@ impl RelayNode {
                 let status = Box::new(self.get_status(now.instant, channel));
                 let viewers = self.sample_viewers(now.wall, channel, sample_time);
                 self.endpoint.send(link, &Message::Status { status, viewers });
+            }
+            (Some((_, PeerRole::Viewer)), Some(Message::KeyStream(distributor, message))) => {
+                self.handle_key_stream_message(now, link, distributor, message)
             }
             (Some((stream, role)), Some(message)) => {
                 self.update_stream(now, stream, |service, context| match service {

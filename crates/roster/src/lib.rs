@@ -1,6 +1,7 @@
 //! The roster: a leaderless, replicated record of subscribers and publisher incarnations (I8).
 //!
 //! - [`RosterWatcher`] registers a publisher's incarnation, and reports revocations and the view time.
+//! - [`RosterObserver`] reports the same to a key distributor.
 //! - [`AdminNode`] issues serials and removes subscribers.
 //! - With the feature `server`, `RosterNode` is one replica, and `server::run` drives it on a socket and a database file.
 //!
@@ -15,6 +16,7 @@ mod membership;
 pub mod message;
 #[cfg(feature = "server")]
 mod node;
+mod observer;
 #[cfg(feature = "server")]
 mod presence;
 mod protocol;
@@ -32,6 +34,7 @@ pub use membership::{MAX_NODE_COUNT, MembershipError};
 pub use message::{NodeState, NodeStatus, Provenance, PublisherStatus, Refusal};
 #[cfg(feature = "server")]
 pub use node::{RosterConfig, RosterNode, RosterStats};
+pub use observer::RosterObserver;
 pub use protocol::coordinator::{RequestError, RequestId};
 pub use protocol::registration::Takeover;
 pub use register::{Register, SubscriberState};

@@ -181,6 +181,11 @@ impl NodeLinks {
             .find(|hash| hashes().filter(|other| other == hash).count() > self.get_node_count() / 2)
     }
 
+    /// Returns the manifest that the roster applies, as far as is known.
+    pub fn get_roster_manifest(&self) -> ManifestHash {
+        self.find_majority_fork().unwrap_or_else(|| self.trust.manifest_id().hash())
+    }
+
     fn is_own_slot(&self, slot: usize) -> bool {
         matches!(&self.principal, Principal::Node(key) if *key == self.membership.nodes[slot].signing_key)
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use blindrelay_proto::credential::Delegable;
+use blindrelay_proto::distribution::ClaimTag;
 use blindrelay_proto::id::truncate;
 use blindrelay_proto::{
     Credential, Delegated, Incarnation, Manifest, ManifestId, Role, Serial, Signable, Signature, Signed, StreamId,
@@ -144,6 +145,56 @@ pub struct FeedRequest {
     pub max_backlog: u64,
     /// The lookups that the feed is not known to have.
     pub lookups: Lookups,
+    /// Present on a channel with several key distributors.
+    pub claims: Option<ClaimRequest>,
+}
+
+/// A claim counts for this long after its session, or the last probe of its feed. Its viewer then has accepted no frame that
+/// is still fresh: a generation lasts 2.73 s, a frame is fresh for 10 s, and a clock may be 8.3% fast.
+pub const CLAIM_LIFETIME: Duration = Duration::from_secs(15);
+
+/// The state of a watcher's hash chain of lookups and claims.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ChainState {
+    /// The number of the next lookup or claim.
+    pub length: u64,
+    /// Depends on all earlier ones.
+    pub digest: u64,
+}
+
+/// A change of the subscribers that a watcher serves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ClaimChange {
+    /// The subscriber has sent a hello.
+    Insert(ClaimTag),
+    /// The subscriber has had no session for [`CLAIM_LIFETIME`].
+    Release(ClaimTag),
+}
+
+/// The claims whose numbers are in the range of a request's [`Lookups`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ClaimRequest {
+    /// The state that the feed has last reported. A feed with another one ignores the lookups and claims.
+    pub base: Option<ChainState>,
+    /// The feed's state afterwards.
+    pub state: ChainState,
+    /// Whether the lookups have no prefixes. Only a feed that covers all subscribers accepts that.
+    pub omits_prefixes: bool,
+    /// In the order of their numbers.
+    pub changes: Vec<ClaimChange>,
+}
+
+/// A feed's answer to the claims that it has accepted last.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ClaimReport {
+    /// The state of their request.
+    pub state: Option<ChainState>,
+    /// The claims from this number on are exclusive, except those in `shared`.
+    pub start: u64,
+    /// The subscribers that another feed has claimed too.
+    pub shared: Vec<ClaimTag>,
+    /// Whether the feed covers all subscribers. Its [`Coverage`] counts the lookups and claims regardless.
+    pub covers_all: bool,
 }
 
 /// The subscribers whose every revocation a feed contains. The order is that of inclusion.
@@ -168,6 +219,8 @@ pub struct FeedPage {
     pub coverage: Coverage,
     /// Consecutive revocations of the feed.
     pub revocations: Vec<Revocation>,
+    /// Answers [`FeedRequest::claims`].
+    pub claims: Option<ClaimReport>,
 }
 
 /// A node's statement that it has held revocations of one channel.
@@ -453,6 +506,8 @@ pub enum Request {
     Prepare { tag: WriteTag, batch: Box<Delegated<Batch>> },
     /// Merges `receipts`, which this node has signed for the publisher's channel, and asks for its instances.
     Restore { nonce: u64, receipts: Vec<Receipt> },
+    /// A key distributor's probe. Only `nonce`, `manifest` and `page` of the reply are set.
+    Observe { channel: StreamId, nonce: u64, feed: FeedRequest },
 }
 
 /// A message from a node.

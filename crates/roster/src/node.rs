@@ -18,9 +18,9 @@ use crate::links::{Change, LinkEvent, NodeLinks, send_message, send_ordered_mess
 use crate::manifest_exchange::ManifestExchange;
 use crate::membership::MembershipError;
 use crate::message::{
-    Assignment, Batch, BootId, HELLO_CONTEXT, Hello, MAX_BATCH_ENTRY_COUNT, MAX_RECEIPT_COUNT, ManifestUpdate,
-    NodeState, NodeStatus, Principal, ProbeReply, ProbeRequest, RECEIPT_CONTEXT, Receipt, Refusal, RegisterValues,
-    Reply, Request, Update, WriteTag,
+    Assignment, Batch, BootId, FeedRequest, HELLO_CONTEXT, Hello, MAX_BATCH_ENTRY_COUNT, MAX_RECEIPT_COUNT,
+    ManifestUpdate, NodeState, NodeStatus, Principal, ProbeReply, ProbeRequest, RECEIPT_CONTEXT, Receipt, Refusal,
+    RegisterValues, Reply, Request, Update, WriteTag,
 };
 use crate::presence::{Occupancy, Presence};
 use crate::protocol::registration::get_max_incarnation_number;
@@ -31,6 +31,8 @@ use crate::{DropReason, MAX_ENTRY_COUNT};
 
 /// The most revocations in a reply to a probe datagram. Each takes up to 21 bytes.
 const DATAGRAM_PAGE_ENTRY_COUNT: usize = 32;
+/// A report on claims is at most as long as this many revocations.
+const CLAIM_REPORT_ENTRY_COUNT: usize = 5;
 /// The most revocations in a reply to a reliable probe.
 const FETCH_PAGE_ENTRY_COUNT: usize = 16_384;
 /// An initial history takes at most 35 ms for each node at 2 Mbit/s. A longer one travels in probe datagrams.
@@ -370,6 +372,9 @@ impl RosterNode {
             (Request::Probe(request), Some(Role::Publisher(channel))) => self
                 .answer_probe(now.instant, channel, &request, is_datagram)
                 .map(|reply| self.sign_probe_reply(channel, reply)),
+            (Request::Observe { channel, nonce, feed }, Some(Role::Distributor)) => {
+                self.create_probe_reply(now.instant, channel, nonce, Some(&feed), is_datagram).map(Reply::Probe)
+            }
             _ if is_datagram => return Err(DropReason::UnauthorizedRequest),
             (Request::Restore { nonce, receipts }, Some(Role::Publisher(channel))) => {
                 self.restore_receipts(channel, &receipts)?;
@@ -445,21 +450,38 @@ impl RosterNode {
         request: &ProbeRequest,
         is_datagram: bool,
     ) -> Option<ProbeReply> {
-        self.replica.get_serving_boot()?;
-        self.probe_count += 1;
+        let reply = self.create_probe_reply(now, channel, request.nonce, request.feed.as_ref(), is_datagram)?;
         let incarnation = self.replica.get_incarnation(&channel);
         if let Some(completed) = self.replica.get_incarnation(&get_completion_channel(channel)) {
             self.presence.record_completion(channel, completed);
         }
         let Occupancy { is_vacant, is_superseded } = self.presence.handle_probe(now, channel, request, incarnation);
-        let max_count = if is_datagram { DATAGRAM_PAGE_ENTRY_COUNT } else { FETCH_PAGE_ENTRY_COUNT };
+        Some(ProbeReply { incarnation, is_vacant, is_superseded, ..reply })
+    }
+
+    /// Returns a reply that says nothing about publishers, or `None` unless the node is serving.
+    fn create_probe_reply(
+        &mut self,
+        now: Instant,
+        channel: StreamId,
+        nonce: u64,
+        feed: Option<&FeedRequest>,
+        is_datagram: bool,
+    ) -> Option<ProbeReply> {
+        self.replica.get_serving_boot()?;
+        self.probe_count += 1;
+        let max_count = match (is_datagram, feed.is_some_and(|feed| feed.claims.is_some())) {
+            (false, _) => FETCH_PAGE_ENTRY_COUNT,
+            (true, false) => DATAGRAM_PAGE_ENTRY_COUNT,
+            (true, true) => DATAGRAM_PAGE_ENTRY_COUNT - CLAIM_REPORT_ENTRY_COUNT,
+        };
         Some(ProbeReply {
-            nonce: request.nonce,
+            nonce,
             manifest: self.trust().manifest_id(),
-            incarnation,
-            is_vacant,
-            is_superseded,
-            page: request.feed.as_ref().and_then(|feed| self.replica.read_feed(now, &channel, feed, max_count)),
+            incarnation: None,
+            is_vacant: false,
+            is_superseded: false,
+            page: feed.and_then(|feed| self.replica.read_feed(now, &channel, feed, max_count)),
         })
     }
 

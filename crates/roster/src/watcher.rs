@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use blindrelay_proto::distribution::{Applicant, ClaimKey, Clearance};
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::timeouts::VIEW_LEASE;
 use blindrelay_proto::{
@@ -19,11 +20,11 @@ use crate::protocol::receipts::ReceiptLog;
 use crate::protocol::registration::{Registration, RegistrationState, Takeover};
 use crate::protocol::view::{ViewEvent, ViewTracker};
 
-const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+pub(crate) const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// A probe that is this late shows that the process was suspended, so the replies in its socket are outdated.
 const MAX_PROBE_DELAY: Duration = Duration::from_millis(300);
 /// The most lookups in a probe datagram, which repeats those that a reliable request carries. Each takes 3 bytes.
-const DATAGRAM_LOOKUP_COUNT: usize = 32;
+pub(crate) const DATAGRAM_LOOKUP_COUNT: usize = 32;
 
 /// What a [`RosterWatcher`] reports. `Revocations`, `ViewTime` and `LookupsCompleted` come only after `Registered`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,10 +36,10 @@ pub enum WatcherEvent {
     Registered(Incarnation),
     /// Revoked serials of any age, to be merged by maximum. Each node reports its own, so most arrive several times.
     Revocations(Vec<(SubscriberId, Serial)>),
-    /// Earlier events have reported every removal that was confirmed before this instant, for each subscriber for whom
-    /// [`RosterWatcher::check_subscriber`] has returned true.
+    /// Earlier events have reported every removal that was confirmed before this instant, for each subscriber whom
+    /// [`RosterWatcher::check_applicant`] has cleared.
     ViewTime(Instant),
-    /// [`RosterWatcher::check_subscriber`] now returns true for some subscribers for whom it returned false.
+    /// [`RosterWatcher::check_applicant`] now clears some applicants that were pending.
     LookupsCompleted,
     /// Another publisher has registered a higher incarnation. This is the last event.
     Superseded,
@@ -47,6 +48,16 @@ pub enum WatcherEvent {
     Outranked(Incarnation),
     /// The roster refuses the credential or the registration. This is the last event.
     Refused(Refusal),
+}
+
+impl From<ViewEvent> for WatcherEvent {
+    fn from(event: ViewEvent) -> Self {
+        match event {
+            ViewEvent::Revocations(revocations) => Self::Revocations(revocations),
+            ViewEvent::ViewTime(view_time) => Self::ViewTime(view_time),
+            ViewEvent::LookupsCompleted => Self::LookupsCompleted,
+        }
+    }
 }
 
 /// Registers an incarnation and follows the removals of one channel, over links of its owner's [`Endpoint`].
@@ -140,7 +151,7 @@ impl RosterWatcher {
     /// Returns the manifest that the roster applies, as far as is known. If the owner has it as a fork, it must
     /// [select](Trust::select_fork) it and call [`set_trust`](Self::set_trust).
     pub fn get_roster_manifest(&self) -> ManifestHash {
-        self.links.find_majority_fork().unwrap_or_else(|| self.links.trust().manifest_id().hash())
+        self.links.get_roster_manifest()
     }
 
     /// Adopts the manifests of `trust`, whose revocations the owner has applied, and passes them on to the roster.
@@ -152,12 +163,28 @@ impl RosterWatcher {
         }
     }
 
-    /// Returns whether the view times cover `subscriber`, who presents a ticket with `serial`. The owner must not give
-    /// keys to a ticket before this has returned true for it, nor if the reported revocations void it.
+    /// Returns whether the view times cover `applicant`. The owner must not give it keys while the result is
+    /// [`Clearance::Pending`], nor if the reported revocations void its ticket.
     ///
-    /// If the result is false, a lookup is under way. Ask again after [`WatcherEvent::LookupsCompleted`].
-    pub fn check_subscriber(&mut self, subscriber: SubscriberId, serial: Serial) -> bool {
-        self.view.check_subscriber(subscriber, serial)
+    /// While it is pending, a lookup is under way. Ask again after [`WatcherEvent::LookupsCompleted`].
+    pub fn check_applicant(&mut self, applicant: &Applicant) -> Clearance {
+        self.view.check_applicant(applicant)
+    }
+
+    /// Returns a time at which no successor had registered, and before which the owner has applied every manifest that a
+    /// majority had stored. Unlike a view time, it waits for no lookup.
+    pub fn get_manifest_view_time(&self) -> Option<Instant> {
+        self.view.find_completed_time()
+    }
+
+    /// States that other key distributors may serve the channel. Call it before the first check of an applicant.
+    pub fn enable_claims(&mut self, key: ClaimKey) {
+        self.view.enable_claims(key);
+    }
+
+    /// Lets the claims of subscribers lapse for whom `has_session` stays false. Call it in every turn.
+    pub fn release_claims(&mut self, now: Instant, has_session: impl Fn(&SubscriberId) -> bool) {
+        self.view.release_claims(now, has_session);
     }
 
     /// Returns whether a majority has answered within the last 2 s, and has left no registration unstored for that long.
@@ -236,11 +263,7 @@ impl RosterWatcher {
         if let Some(send_time) = self.view.get_send_time(reply.nonce).filter(|time| *time >= self.resume_time) {
             self.registration.handle_probe_reply(now, slot, send_time, &reply);
         }
-        if let Some(page) = reply.page {
-            // A manifest that the publisher lacks may revoke the administrator who issued a viewer's ticket.
-            let send_time = self.view.get_send_time(reply.nonce).filter(|_| self.links.has_manifests(reply.manifest));
-            self.view.handle_page(slot, send_time, page, !is_datagram);
-        }
+        self.view.handle_reply(slot, self.links.has_manifests(reply.manifest), reply, !is_datagram);
     }
 
     fn create_probe(&self, now: Instant, feed: Option<FeedRequest>) -> Request {
@@ -330,11 +353,7 @@ impl RosterWatcher {
             RegistrationState::Registered(_) if !self.inherited_revocations.is_empty() => {
                 Some(WatcherEvent::Revocations(std::mem::take(&mut self.inherited_revocations)))
             }
-            RegistrationState::Registered(_) => self.view.poll_event().map(|event| match event {
-                ViewEvent::Revocations(revocations) => WatcherEvent::Revocations(revocations),
-                ViewEvent::ViewTime(view_time) => WatcherEvent::ViewTime(view_time),
-                ViewEvent::LookupsCompleted => WatcherEvent::LookupsCompleted,
-            }),
+            RegistrationState::Registered(_) => self.view.poll_event().map(Into::into),
             _ => None,
         }
     }

@@ -4,8 +4,8 @@ use blindrelay_proto::clock_proof::{ClockNonce, ClockProof};
 use blindrelay_proto::key_update::KeyCursor;
 use blindrelay_proto::manifest_fetch::{ManifestChunk, ManifestOffer};
 use blindrelay_proto::{
-    Bundle, Credential, Delegated, ExchangeKey, Identity, Incarnation, Manifest, ManifestId, Pass, Route, Signature,
-    Signed, StreamHeader, StreamId, Ticket, Trust, TrustError, UnixTime, VerifyingKey, codec,
+    Bundle, Credential, Delegated, DistributorId, ExchangeKey, Identity, Incarnation, Manifest, ManifestId, Pass,
+    Route, Signature, Signed, StreamHeader, StreamId, Ticket, Trust, TrustError, UnixTime, VerifyingKey, codec,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -130,6 +130,25 @@ pub enum Message {
     ResumptionGrant(ResumptionGrant),
     /// Asks the publisher for a keyframe. It needs [`Features::KEYFRAME_REQUESTS`](blindrelay_transport::Features::KEYFRAME_REQUESTS).
     KeyframeRequest,
+    /// Concerns the key stream that this distributor has for the channel of a viewer's link.
+    KeyStream(DistributorId, KeyStreamMessage),
+}
+
+/// What a viewer and its relay exchange about a key stream. Its `Announce`, `Reply` and `KeySlice` need no such envelope.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum KeyStreamMessage {
+    /// Asks for the header while the stream arrives, and with a cursor for the slices from there on.
+    Follow(Option<KeyCursor>),
+    /// Ends that.
+    Close,
+    /// A hello for the distributor.
+    Join(JoinMessage),
+    /// Another signal for it.
+    Request(Bytes),
+    /// The stream does not arrive at the relay. An `Announce` follows when it does again.
+    Stalled,
+    /// A signed bundle of the stream that reports a queue, for a viewer whose hello is unanswered.
+    Heartbeat(Bytes),
 }
 
 impl Message {
@@ -277,6 +296,13 @@ pub enum Admission {
     Relay(VerifyingKey),
     /// The signing key of a relay in the manifest that carries its sources' calls to the reporter of a line.
     Transit(VerifyingKey),
+    /// A key distributor, which publishes its key stream for a channel.
+    Distributor {
+        /// Its credential.
+        credential: Signed<Credential>,
+        /// The channel.
+        channel: StreamId,
+    },
 }
 
 /// Why a relay does not serve a link. Relays are not trusted, so a client tries others.

@@ -11,6 +11,8 @@ pub enum Member {
     Relay(u32),
     /// A roster node, by slot.
     Roster(u32),
+    /// An external key distributor, by index in the manifest.
+    Distributor(u32),
     /// The publisher of this index in [`Plan::streams`](crate::plan::Plan::streams).
     Publisher(u32),
     /// The administrator of the generator with this index.
@@ -28,7 +30,7 @@ pub enum Member {
 impl Member {
     /// Returns whether the manifest lists this member.
     pub fn is_server(self) -> bool {
-        matches!(self, Self::Relay(_) | Self::Roster(_))
+        matches!(self, Self::Relay(_) | Self::Roster(_) | Self::Distributor(_))
     }
 
     /// Returns whether a driver kills or pauses this member as a whole process, and not a generator as one client.
@@ -42,6 +44,7 @@ impl fmt::Display for Member {
         let (kind, index) = match self {
             Self::Relay(index) => ("relay", index),
             Self::Roster(index) => ("roster", index),
+            Self::Distributor(index) => ("distributor", index),
             Self::Publisher(index) => ("publisher", index),
             Self::Standby(index) => ("standby", index),
             Self::Administrator(index) => ("administrator", index),

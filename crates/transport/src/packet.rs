@@ -48,6 +48,11 @@ pub fn encode_prefix(packet_type: PacketType, receiver: ConnectionId) -> [u8; PR
     [packet_type as u8, receiver.steering, first, second, third, fourth]
 }
 
+/// Returns the [`EndpointConfig::steering`](crate::EndpointConfig::steering) of the endpoint that `datagram` is for.
+pub fn get_steering(datagram: &[u8]) -> Option<u8> {
+    decode_prefix(datagram).map(|(_, receiver)| receiver.steering)
+}
+
 pub fn decode_prefix(datagram: &[u8]) -> Option<(PacketType, ConnectionId)> {
     let [packet_type, steering, token @ ..] = *datagram.first_chunk::<PREFIX_LENGTH>()?;
     Some((PacketType::from_repr(packet_type)?, ConnectionId { steering, token }))

@@ -6,6 +6,7 @@ use blindrelay_client::node::{
     CallEvent, CallNode, PublisherConfig, PublisherNode, ViewerConfig, ViewerEvent, ViewerNode,
 };
 use blindrelay_proto::time::find_earliest;
+use blindrelay_proto::distribution::Applicant;
 use blindrelay_proto::{Entropy, Instant, Node, Now, Outbox, Serial, Signed, SubscriberId, Trust};
 use blindrelay_relay::{RelayConfig, RelayNode};
 use blindrelay_roster::{
@@ -150,7 +151,7 @@ impl Node for Watcher {
             self.1.handle_event(now, &mut self.0, &event);
         }
         self.1.start_registration(now, Takeover::Immediate);
-        self.1.check_subscriber(SubscriberId([1; _]), Serial(2));
+        self.1.check_applicant(&Applicant { subscriber: SubscriberId([1; _]), serial: Serial(2), hello_id: [0; _] });
         self.1.advance(now, &mut self.0);
         self.0.advance(now, outbox);
     }

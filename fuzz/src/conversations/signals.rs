@@ -4,9 +4,10 @@
 
 use std::sync::{Arc, Mutex};
 
+use blindrelay_proto::distribution::Clearance;
 use blindrelay_crypto::AesGcmSivKey;
 use blindrelay_e2ee::audit::{Scope, SecretName};
-use blindrelay_e2ee::{
+use blindrelay_e2ee::{StreamOrigin, 
     AnswerMode, BroadcastReceiver, BroadcastSender, CallEvent, CallSession, KeyLog, PathProposal, ReceivedFrame,
     ReceiverEvent,
 };
@@ -133,9 +134,7 @@ pub fn run_broadcast(mutator: &Mutator) -> bool {
             sender.distributor.handle_job_result(job.run());
         }
         sender.advance(now);
-        while let Some((route, signal)) =
-            sender.distributor.poll_signal().or_else(|| sender.poll_reply(now, |_, _| true))
-        {
+        while let Some((route, signal)) = sender.distributor.poll_signal().or_else(|| sender.poll_reply(now, |_| Clearance::Exclusive)) {
             let receiver = &mut viewers[route.0[0] as usize].receiver;
             keys.edit_signal(mutator, &signal).iter().for_each(|signal| receiver.handle_signal(now, signal));
         }

@@ -75,12 +75,12 @@ fn read_version_1_bodies() -> Vec<Vec<u8>> {
 pub fn create_records() -> Vec<Vec<u8>> {
     let entropy = &mut Entropy::from_seed(8);
     let (key, public_key) = (OrganizationKey::generate(entropy), *FIXTURE.reporter.identity.public());
-    let ViewerAccess { organization, bootstrap, ticket, identity } = FIXTURE.viewers[0].clone();
+    let ViewerAccess { organization, bootstrap, ticket, identity, .. } = FIXTURE.viewers[0].clone();
     let subscriber = SubscriberEntry { expiry: Some(EXPIRY), public_key: Some(public_key), ..Default::default() };
     let entries = [("ada@example.org".into(), subscriber)].into();
     [
         encode_text_and_body(&FIXTURE.viewers[0]),
-        encode_text_and_body(&TicketFile { organization, bootstrap, ticket, identity: None }),
+        encode_text_and_body(&TicketFile { organization, bootstrap, ticket, identity: None, channel_secret: None }),
         encode_text_and_body(&FIXTURE.invite),
         encode_text_and_body(&key),
         encode_text_and_body(&PrivateKey(identity)),

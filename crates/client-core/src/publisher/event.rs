@@ -113,6 +113,8 @@ pub struct PublisherStatus {
     pub uplink: Option<UplinkStatus>,
     /// The sessions, queued hellos and keys of the current incarnation.
     pub audience: SenderStats,
+    /// The external key distributors that pass the keys on. Their viewers are not in `audience`.
+    pub distributor_count: usize,
     /// How long the oldest unanswered hellos have waited, here and at relays.
     pub admission_delay: Duration,
     /// The age of the newest answer of a roster majority. The publisher pauses at 2.5 s.

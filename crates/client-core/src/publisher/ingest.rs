@@ -1,7 +1,9 @@
-//! The choice of the ingest relay: the one that takes the stream from the publisher.
+//! The choice of the ingest relay: the one that takes the stream from a publisher or key distributor.
 
 use std::time::Duration;
 
+use blindrelay_e2ee::StreamOrigin;
+use blindrelay_proto::distribution::{Applicant, Clearance};
 use blindrelay_proto::timeouts::RELAY_WITHHOLDING_TIMEOUT;
 use blindrelay_proto::{Instant, Now};
 use blindrelay_session::message::Message;
@@ -9,9 +11,10 @@ use blindrelay_session::{FailoverReason, MessageEndpoint};
 use blindrelay_transport::LinkId;
 
 use super::broadcast::{Broadcast, Obligation};
+use super::join_credit::JoinCredit;
 use super::queue_comparison::{LONG_QUEUE_DELAY, QueueComparison};
 use super::subscription_requests::is_late;
-use crate::relay_connection::{RANKED_POLICY, RelayConnection};
+use crate::relay_connection::{ConnectionEvent, RANKED_POLICY, RelayConnection};
 
 /// The number of links while relays falsify the stream or are cut off. The standby may supply the other relays no better than the ingest
 /// relay does, and only a relay with a link can say so, by asking for the stream too.
@@ -37,6 +40,7 @@ pub struct Ingest {
     /// Whether the ingest relay needed its own copy when it was chosen, because its predecessor did not supply it.
     was_fed_as_standby: bool,
     queue_comparison: QueueComparison,
+    joins: JoinCredit,
 }
 
 impl Ingest {
@@ -51,7 +55,12 @@ impl Ingest {
     }
 
     /// Makes the best healthy relay the ingest relay, and tells the selector how well that takes the stream.
-    pub fn update(&mut self, now: Now, connection: &mut RelayConnection, mut broadcast: Option<&mut Broadcast>) {
+    pub fn update(
+        &mut self,
+        now: Now,
+        connection: &mut RelayConnection,
+        mut broadcast: Option<&mut Broadcast<impl StreamOrigin>>,
+    ) {
         let healthy_links = connection.get_healthy_links(now.instant);
         let Some(link) = self.select_link(connection, &healthy_links) else {
             // The last choice may subscribe after it has begun to drain, and it still serves its viewers.
@@ -135,9 +144,59 @@ impl Ingest {
         self.link.filter(is_retained).or(Some(best_link))
     }
 
-    /// Records a standby's report that another relay has sent it invalid data, or that it has no parent.
-    pub fn handle_source_lost(&mut self, now: Instant) {
-        self.report_expiry = now + REPORT_LIFETIME;
+    /// Processes `event` if it means the same for every kind of stream, and otherwise returns it.
+    pub fn handle_event(
+        &mut self,
+        now: Now,
+        connection: &mut RelayConnection,
+        broadcast: Option<&mut Broadcast<impl StreamOrigin>>,
+        event: ConnectionEvent,
+    ) -> Option<ConnectionEvent> {
+        let endpoint = &mut connection.endpoint;
+        match event {
+            ConnectionEvent::Activated(link) => {
+                self.joins.add_link(link);
+                endpoint.send(link, &Message::SetPrimary(false));
+                if let Some(broadcast) = broadcast {
+                    broadcast.send_announcement(endpoint, link);
+                }
+            }
+            ConnectionEvent::Released(link) => {
+                self.joins.remove_link(link);
+                if let Some(broadcast) = broadcast {
+                    broadcast.unsubscribe(link);
+                }
+            }
+            ConnectionEvent::Message(link, message) => match message {
+                Message::Welcome { .. } => connection.report_progress(now.instant, link),
+                Message::Join(join) => self.joins.handle_join(now, endpoint, link, join, broadcast),
+                Message::JoinBlocked { sent_count } => self.joins.handle_blocked_report(endpoint, link, sent_count),
+                // A standby reports that another relay has sent it invalid data, or that it has no parent.
+                Message::SourceLost => self.report_expiry = now.instant + REPORT_LIFETIME,
+                message => return Some(ConnectionEvent::Message(link, message)),
+            },
+            ConnectionEvent::Bundle(..) => endpoint.counters_mut().increment("unexpected_bundle"),
+            event => return Some(event),
+        }
+        None
+    }
+
+    /// Sends the replies, key updates and signals of `broadcast`, and renews the relays' credit for hellos.
+    /// `check` is that of [`StreamOrigin::poll_reply`].
+    pub fn send_output(
+        &mut self,
+        now: Now,
+        connection: &mut RelayConnection,
+        broadcast: &mut Broadcast<impl StreamOrigin>,
+        check: impl FnMut(&Applicant) -> Clearance,
+    ) {
+        if let Some(link) = self.link {
+            broadcast.send_replies(now, &mut connection.endpoint, link, check);
+        }
+        broadcast.send_output(now.instant, connection);
+        let queued_count = broadcast.sender.distributor().get_stats().pending_handshake_count;
+        let queue_scale = broadcast.admission_pacer.get_queue_scale();
+        self.joins.grant_credit(now.instant, &mut connection.endpoint, queue_scale, queued_count);
     }
 
     /// Opens extra links while a standby takes the stream after such a report, and after a stall at an unused relay.

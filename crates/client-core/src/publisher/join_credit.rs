@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use blindrelay_e2ee::StreamOrigin;
 use blindrelay_proto::{Instant, Now};
 use blindrelay_session::join::{
     JoinMessage, JoinReceiver, MAX_JOIN_WINDOW, MIN_JOIN_CREDIT, get_queue_scale, has_room_for_admissions,
@@ -30,15 +31,15 @@ impl JoinCredit {
         endpoint: &mut Endpoint,
         link: LinkId,
         message: JoinMessage,
-        broadcast: Option<&mut Broadcast>,
+        broadcast: Option<&mut Broadcast<impl StreamOrigin>>,
     ) {
         let receiver = self.0.entry(link).or_default();
         let (Some(join), Some(broadcast)) = (receiver.decode(link, message), broadcast) else {
             return endpoint.counters_mut().increment("invalid_join");
         };
         receiver.record_departure(now.instant);
-        broadcast.sender.distributor.record_relay_wait(now, join.wait);
-        broadcast.sender.distributor.handle_signal(now, join.route, &[join.prefix, join.suffix].concat());
+        broadcast.sender.distributor_mut().record_relay_wait(now, join.wait);
+        broadcast.sender.distributor_mut().handle_signal(now, join.route, &[join.prefix, join.suffix].concat());
     }
 
     pub fn handle_blocked_report(&mut self, endpoint: &mut Endpoint, link: LinkId, sent_count: u64) {

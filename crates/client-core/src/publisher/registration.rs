@@ -42,6 +42,7 @@ impl PublisherNode {
         );
         watcher.inherit_receipts(&mut self.watcher);
         self.watcher = watcher;
+        self.select_distributors();
         self.is_registering = false;
         self.started_at = now;
     }
@@ -107,12 +108,24 @@ impl PublisherNode {
         if self.connection.trust.select_fork(self.watcher.get_roster_manifest()) {
             self.handle_manifest_change(now);
         }
+        if let Some(broadcast) = self.broadcast.as_mut().filter(|broadcast| broadcast.rollback_time.is_none())
+            && let Some(view_time) = self.watcher.get_manifest_view_time()
+        {
+            broadcast.sender.handle_manifest_view_time(now, view_time);
+        }
     }
 
     fn start_broadcast(&mut self, now: Now, incarnation_number: u64) {
         let channel = self.connection.stream();
-        let mut sender =
-            BroadcastSender::new(now, channel, incarnation_number, self.identity.clone(), self.entropy.fork());
+        let mut sender = BroadcastSender::with_distributors(
+            now,
+            channel,
+            incarnation_number,
+            self.identity.clone(),
+            self.signer.channel_secret.as_ref(),
+            self.distributors.list_distributors(),
+            self.entropy.fork(),
+        );
         if let Some(key_log) = self.audit.clone() {
             sender.set_key_log(key_log);
         }

@@ -13,14 +13,14 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::ops::Range;
 
-use blindrelay_e2ee::{Announcement, BroadcastReceiver, Position, split_hello};
+use blindrelay_e2ee::{Announcement, BroadcastReceiver, KeyStreamRequest, Position, split_hello};
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{
     Bootstrap, Counters, Delegated, Entropy, Incarnation, Instant, Node, Now, Outbox, Route, StreamHeader, Trust,
     TrustError, ViewerAccess,
 };
 use blindrelay_session::join::JoinMessage;
-use blindrelay_session::message::{Admission, Message, Start};
+use blindrelay_session::message::{Admission, KeyStreamMessage, Message, Start};
 use blindrelay_session::{FailoverReason, KeyframeRequests, LinkRole, MessageEndpoint};
 use blindrelay_transport::{LinkId, Tap};
 use bytes::Bytes;
@@ -84,7 +84,7 @@ pub struct ViewerNode {
 impl ViewerNode {
     /// Returns a viewer that starts connecting at its first `advance`.
     pub fn new(config: ViewerConfig, now: Now, mut entropy: Entropy) -> Self {
-        let ViewerAccess { organization, bootstrap, ticket, identity } = config.access;
+        let ViewerAccess { organization, bootstrap, ticket, identity, channel_secret } = config.access;
         let trust = config.trust.unwrap_or_else(|| Trust::new(organization));
         let (stream, expiry) = (ticket.get_unverified().channel, ticket.get_unverified().expiry);
         let membership = Membership {
@@ -117,6 +117,7 @@ impl ViewerNode {
             state: ViewerState::Connecting,
             events: VecDeque::from([ViewerEvent::State(ViewerState::Connecting)]),
         };
+        viewer.receiver.set_channel_secret(channel_secret);
         viewer.connection.selector.set_stream(stream);
         viewer.connection.selector.set_trial_rate(INITIAL_TRIAL_RATE);
         viewer.select_relays(&bootstrap);
@@ -286,7 +287,7 @@ impl ViewerNode {
     }
 
     fn handle_message(&mut self, now: Now, link: LinkId, message: Message) {
-        let previous_cursor = self.receiver.key_cursor();
+        let (previous_cursor, previous_key) = (self.receiver.key_cursor(), self.receiver.get_newest_key());
         let lacked_answer = self.receiver.lacks_answer();
         match message {
             Message::Announce(header) => self.handle_announcement(now, link, &header),
@@ -294,6 +295,14 @@ impl ViewerNode {
             Message::ClockProof(proof) => self.receiver.handle_clock_proof(now, &proof),
             // The receiver counts a bad slice and recovers by itself.
             Message::KeySlice(slice) => drop(self.receiver.handle_key_slice(now, &slice)),
+            // A relay on trial may itself be cut off.
+            Message::KeyStream(_, KeyStreamMessage::Stalled) if self.relay_monitor.signal_link() != Some(link) => {}
+            Message::KeyStream(distributor, KeyStreamMessage::Stalled) => {
+                self.receiver.handle_key_stream_stall(distributor)
+            }
+            Message::KeyStream(_, KeyStreamMessage::Heartbeat(bytes)) => {
+                self.receiver.handle_key_stream_heartbeat(now, &bytes)
+            }
             Message::SourceLost => self.relay_monitor.handle_source_lost(now.instant, link, &mut self.connection),
             Message::NewestBundle(bytes) => self.receiver.handle_previous_end(now, &bytes),
             Message::NewestBundleRequest => self.send_newest_bundle(link),
@@ -301,9 +310,11 @@ impl ViewerNode {
             _ => self.connection.endpoint.counters_mut().increment("unexpected_message"),
         }
         // A key does not clear a relay that still owes an answer.
-        if !self.receiver.lacks_answer() && (lacked_answer || self.receiver.key_cursor() != previous_cursor) {
+        let has_new_key =
+            self.receiver.key_cursor() != previous_cursor || self.receiver.get_newest_key() != previous_key;
+        if !self.receiver.lacks_answer() && (lacked_answer || has_new_key) {
             self.relay_monitor.record_key(link, &mut self.connection);
-            if previous_cursor.is_none() {
+            if previous_key.is_none() {
                 self.connection.selector.restart_stall_timeout(now.instant, link);
             }
         }
@@ -317,7 +328,7 @@ impl ViewerNode {
                 self.relay_monitor.reset(now.instant, &mut self.connection);
             }
             Ok(Announcement::Current) => {}
-            Ok(Announcement::Obsolete) => return,
+            Ok(Announcement::Obsolete | Announcement::KeyStream) => return,
             Ok(Announcement::Deferred(time)) => {
                 self.deferred_header
                     .take_if(|(_, other)| other.get_unverified().incarnation < header.get_unverified().incarnation);
@@ -377,6 +388,9 @@ impl ViewerNode {
         if let Some(cursor) = self.receiver.key_cursor() {
             self.connection.endpoint.send(link, &Message::FollowKeys(cursor));
         }
+        for (distributor, cursor) in self.receiver.iterate_key_streams() {
+            self.connection.endpoint.send(link, &Message::KeyStream(distributor, KeyStreamMessage::Follow(cursor)));
+        }
     }
 
     /// Reports a change of the selected relay, once that has delivered.
@@ -395,7 +409,7 @@ impl ViewerNode {
     }
 
     fn send_signals(&mut self, now: Now) {
-        let awaits_admission = self.receiver.key_cursor().map(|cursor| cursor.incarnation)
+        let awaits_admission = self.receiver.get_newest_key().map(|key| key.incarnation)
             != self.receiver.get_incarnation().map(|incarnation| incarnation.number)
             || self.receiver.lacks_answer();
         if self.relay_monitor.update_signal_link(now.instant, awaits_admission, &self.connection) {
@@ -411,6 +425,30 @@ impl ViewerNode {
                 None => Message::Request { route: Route::default(), payload },
             };
             if let Some(link) = self.relay_monitor.signal_link() {
+                self.connection.endpoint.send(link, &message);
+            }
+        }
+        self.send_key_stream_requests();
+    }
+
+    /// Sends the signals for external distributors on the signal link, and all other requests on every link.
+    fn send_key_stream_requests(&mut self) {
+        while let Some((distributor, request)) = self.receiver.poll_key_stream_request() {
+            let is_signal = matches!(request, KeyStreamRequest::Signal(_));
+            let message = match request {
+                KeyStreamRequest::Follow(cursor) => KeyStreamMessage::Follow(cursor),
+                KeyStreamRequest::Close => KeyStreamMessage::Close,
+                KeyStreamRequest::Signal(payload) => match split_hello(&payload) {
+                    Some((prefix, suffix)) => KeyStreamMessage::Join(JoinMessage::from_viewer(prefix, suffix)),
+                    None => KeyStreamMessage::Request(payload),
+                },
+            };
+            if !is_signal {
+                tracing::debug!(%distributor, request = ?message, "the viewer changed a key stream");
+            }
+            let (message, signal_link) = (Message::KeyStream(distributor, message), self.relay_monitor.signal_link());
+            for link in self.connection.selector.active_links().filter(|link| !is_signal || Some(*link) == signal_link)
+            {
                 self.connection.endpoint.send(link, &message);
             }
         }

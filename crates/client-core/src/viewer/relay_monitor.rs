@@ -256,8 +256,8 @@ impl RelayMonitor {
     /// Returns what a relay owes the viewer, so that `receiver` can open `bundle` and those that follow.
     fn find_shortage(&mut self, now: Now, bundle: &Bundle<'_>, receiver: &BroadcastReceiver) -> Option<FailoverReason> {
         let pause_time = bundle.heartbeat.and_then(|heartbeat| heartbeat.pause_time);
-        match receiver.key_cursor().filter(|cursor| cursor.incarnation == bundle.incarnation) {
-            Some(cursor) if cursor.next_generation <= bundle.generation => Some(FailoverReason::WithheldKeys),
+        match receiver.lacks_key(bundle) {
+            Some(true) => Some(FailoverReason::WithheldKeys),
             Some(_) if !receiver.lacks_answer() => {
                 self.suspicion_count = 0;
                 self.is_in_crowd = false;

@@ -2,6 +2,7 @@
 
 use blindrelay_e2ee::BundleError;
 use blindrelay_e2ee::Frame;
+use blindrelay_e2ee::StreamOrigin;
 use blindrelay_proto::Track;
 use blindrelay_proto::{Entropy, Identity, Role, Signer, VerifyingKey};
 use blindrelay_session::Fanout;

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use blindrelay_client_core::ViewerNode;
 use blindrelay_client_core::{ViewerConfig, ViewerEvent, ViewerState};
-use blindrelay_e2ee::BroadcastSender;
 use blindrelay_e2ee::Frame;
+use blindrelay_e2ee::{BroadcastSender, StreamOrigin};
 use blindrelay_proto::Track;
+use blindrelay_proto::distribution::Clearance;
 use blindrelay_proto::{
     Bundle, Contact, Delegated, Entropy, Identity, Manifest, Node, Now, Outbox, Role, Route, Serial, Signed, Signer,
     StreamHeader, StreamId, SubscriberId, Ticket, Trust, UnixTime, VerifyingKey, ViewerAccess,
@@ -108,8 +109,13 @@ impl Network {
         let (subscriber, serial) = (SubscriberId([1; 16]), Serial(1));
         let ticket = Ticket { channel: CHANNEL, subscriber, serial, expiry: EXPIRY, identity: *identity.public() };
         let ticket = Signer::issue(&organization, administrator, Role::Administrator, EXPIRY).sign(ticket);
-        let access =
-            ViewerAccess { organization: organization.public().signing, bootstrap: contacts.into(), ticket, identity };
+        let access = ViewerAccess {
+            organization: organization.public().signing,
+            bootstrap: contacts.into(),
+            ticket,
+            identity,
+            channel_secret: None,
+        };
         let config = ViewerConfig { access, trust: None, zone: None, last_position: None };
         let mut network = Self {
             now,
@@ -219,7 +225,7 @@ impl Network {
             self.sender.distributor.handle_job_result(job.run());
         }
         while let Some((mut route, payload)) =
-            self.sender.distributor.poll_signal().or_else(|| self.sender.poll_reply(self.now, |_, _| true))
+            self.sender.distributor.poll_signal().or_else(|| self.sender.poll_reply(self.now, |_| Clearance::Exclusive))
         {
             let relay = &mut self.relays[route.0.pop().unwrap() as usize];
             relay.endpoint.send(relay.viewer_link.unwrap(), &Message::Reply { route, payload });

@@ -79,6 +79,12 @@ impl Batch {
             }
         };
         let ticket = Ticket { channel: self.channel, subscriber, serial, expiry: self.expiry, identity: public_key };
-        TicketFile { organization: *self.trust.organization(), bootstrap, ticket: self.signer.sign(ticket), identity }
+        TicketFile {
+            organization: *self.trust.organization(),
+            bootstrap,
+            ticket: self.signer.sign(ticket),
+            identity,
+            channel_secret: None,
+        }
     }
 }

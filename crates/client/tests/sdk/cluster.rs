@@ -98,6 +98,7 @@ impl Cluster {
             identity: *identity.public(),
         };
         let access = ViewerAccess {
+            channel_secret: None,
             organization: self.organization.public_key(),
             bootstrap: Bootstrap::for_ticket(self.trust.manifest().unwrap(), &mut entropy),
             ticket: self.issue_signer(Role::Administrator).sign(ticket),

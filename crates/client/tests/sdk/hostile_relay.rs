@@ -76,7 +76,12 @@ async fn viewer_accepts_nothing_from_a_revoked_publisher_while_it_waits_for_the_
     let [signer, successor] = [(); 2].map(|()| cluster.issue_signer(Role::Publisher(CHANNEL)));
     let keys = successor.identity.public();
     let incarnation = Incarnation { number: 2, signing_key: keys.signing };
-    let header = successor.sign(StreamHeader { channel: CHANNEL, incarnation, exchange_key: keys.exchange });
+    let header = successor.sign(StreamHeader {
+        channel: CHANNEL,
+        incarnation,
+        exchange_key: keys.exchange,
+        kind: blindrelay_proto::StreamKind::Media,
+    });
     let mut manifest = cluster.trust.manifest().unwrap().clone();
     (manifest.version, manifest.revoked) = (2, vec![signer.identity.public().signing]);
     let manifest = cluster.organization.sign_manifest(manifest).manifest;

@@ -8,11 +8,34 @@ use bytes::Bytes;
 
 use super::context::ReceiverEvent;
 use super::limits::MAX_KEY_WAIT;
+use crate::epoch::{Epoch, split_key_id};
 use crate::opener::{FrameOpener, OpenError};
 use crate::output::Output;
 
 const MAX_BUNDLE_COUNT: usize = 1024;
 const MAX_TOTAL_LENGTH: usize = 16 << 20;
+
+/// The keys of one incarnation that a viewer has.
+pub struct FrameKeys {
+    pub opener: FrameOpener,
+    /// Frames of this generation and later ones wait for their key.
+    pub next_generation: u64,
+    /// Whether any key comes from an external distributor, and so lacks the publisher's commitment.
+    pub has_shares: bool,
+    /// The generation of a signed frame that such a key has failed to open.
+    pub wrong_generation: Option<u64>,
+}
+
+impl FrameKeys {
+    pub fn new(opener: FrameOpener) -> Self {
+        Self { opener, next_generation: 0, has_shares: false, wrong_generation: None }
+    }
+
+    pub fn insert_epoch(&mut self, epoch: Epoch) {
+        self.next_generation = self.next_generation.max(epoch.generation() + 1);
+        self.opener.insert_epoch(epoch);
+    }
+}
 
 /// How far the frames of a bundle were processed.
 pub enum Progress {
@@ -29,15 +52,16 @@ pub fn decode_in_counter_order(bytes: &[u8]) -> Result<Bundle<'_>, DecodeError> 
     Ok(bundle)
 }
 
-/// Opens the frames of `bundle` from `first_index`, up to the first one of `next_generation` or later.
+/// Opens the frames of `bundle` from `first_index`, up to the first one of `keys.next_generation` or later.
 pub fn release_frames(
     now: Instant,
     bundle: &Bundle<'_>,
     first_index: usize,
-    (opener, next_generation): (&mut FrameOpener, u64),
+    keys: &mut FrameKeys,
     output: &mut Output<ReceiverEvent>,
 ) -> Progress {
     let mut is_stale = false;
+    let opener = &mut keys.opener;
     for (frame_index, (header, ciphertext)) in bundle.frames().enumerate().skip(first_index) {
         let result = opener.open_broadcast_frame(now, header, ciphertext);
         is_stale = matches!(result, Err(OpenError::Stale));
@@ -49,7 +73,16 @@ pub fn release_frames(
                 frame.position.frame_counts = Some(opener.gaps.passed_counts());
                 output.push_event(ReceiverEvent::Frame(frame));
             }
-            Err(OpenError::WithoutKey { generation }) if generation >= next_generation => {
+            Err(OpenError::WithoutKey { generation }) if generation >= keys.next_generation => {
+                return Progress::Blocked { frame_index };
+            }
+            Err(OpenError::Unauthentic)
+                if keys.has_shares
+                    && let Ok((Header { key_id, .. }, _)) = Header::decode(ciphertext)
+                    && opener.discard_unused_epochs(split_key_id(key_id).0) =>
+            {
+                keys.next_generation = split_key_id(key_id).0;
+                keys.wrong_generation = Some(keys.next_generation);
                 return Progress::Blocked { frame_index };
             }
             Err(error) => output.counters.increment(error),
@@ -123,16 +156,11 @@ impl Backlog {
         self.total_length -= self.bundles.pop_front().map_or(0, |bundle| bundle.bytes.len());
     }
 
-    /// Releases frames up to the first one of `next_generation` or later.
-    pub fn release(
-        &mut self,
-        now: Instant,
-        (opener, next_generation): (&mut FrameOpener, u64),
-        output: &mut Output<ReceiverEvent>,
-    ) {
+    /// Releases frames up to the first one of `keys.next_generation` or later.
+    pub fn release(&mut self, now: Instant, keys: &mut FrameKeys, output: &mut Output<ReceiverEvent>) {
         while let Some(first) = self.bundles.front_mut() {
             let bundle = decode_in_counter_order(&first.bytes).expect("the bundle was decoded before it was inserted");
-            match release_frames(now, &bundle, first.next_frame_index, (opener, next_generation), output) {
+            match release_frames(now, &bundle, first.next_frame_index, keys, output) {
                 Progress::Finished { .. } => self.pop_first(),
                 Progress::Blocked { frame_index } => return first.next_frame_index = frame_index,
             }

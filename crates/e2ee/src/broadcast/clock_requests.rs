@@ -42,6 +42,11 @@ impl ClockRequests {
         self.retry.get_or_insert_default();
     }
 
+    /// Makes a request that is being repeated due at once.
+    pub fn restart_requests(&mut self) {
+        self.retry = self.retry.map(|_| Retry::default());
+    }
+
     pub fn stop_requests(&mut self) {
         self.retry = None;
     }

@@ -53,7 +53,12 @@ pub struct HelloSchedule {
 impl HelloSchedule {
     /// Returns the schedule for a viewer that was refused at `now`, for a reason that may pass.
     pub fn after_refusal(now: Instant) -> Self {
-        Self { retry: Retry { deadline: now + MAX_RETRY_INTERVAL, ..Retry::default() }, ..Self::default() }
+        Self::starting_at(now + MAX_RETRY_INTERVAL)
+    }
+
+    /// Returns a schedule whose first send is due at `deadline`.
+    pub fn starting_at(deadline: Instant) -> Self {
+        Self { retry: Retry { deadline, ..Retry::default() }, ..Self::default() }
     }
 
     /// Postpones the retry if hellos as old as this viewer's are still queued. A lost hello is older than that.

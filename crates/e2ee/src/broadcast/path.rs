@@ -2,13 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use blindrelay_proto::distribution::ShareLabel;
 use blindrelay_proto::key_update::{KeySlice, MAX_TREE_HEIGHT, NodeName};
 use blindrelay_proto::{KeyCursor, VerifyingKey, codec};
 
 use super::signal::{COMMITMENT_CONTEXT, encode_commitment};
 use crate::audit::{Auditor, SecretName, SignatureCache};
-use crate::epoch::Epoch;
-use crate::opener::FrameOpener;
 use crate::wrap::{SecretKey, unwrap_key};
 
 /// How many generations a slice may be ahead of the next expected one and still be kept.
@@ -31,6 +30,15 @@ pub enum SliceError {
 /// Decodes a slice within the length limit.
 pub fn decode_slice(bytes: &[u8]) -> Result<KeySlice<'_>, SliceError> {
     codec::decode(bytes).ok().filter(|_| bytes.len() <= MAX_SLICE_LENGTH).ok_or(SliceError::Malformed)
+}
+
+/// The secret of one key update.
+pub struct UnwrappedSecret {
+    /// The generation of the update itself.
+    pub generation: u64,
+    /// Present if the secret is a share.
+    pub label: Option<ShareLabel>,
+    pub secret: SecretKey,
 }
 
 pub struct KeyPath {
@@ -58,13 +66,14 @@ impl KeyPath {
         self.highest_seen_generation > self.cursor.next_generation
     }
 
-    /// Applies `slice` and the kept slices that follow it, and gives their generation secrets to `opener`.
+    /// Applies `slice` and the kept slices that follow it, and gives their secrets to `use_secret`.
     /// Duplicates, and slices for another leaf or incarnation, are ignored.
     pub fn handle_slice(
         &mut self,
         slice: &KeySlice<'_>,
         cache: Option<&dyn SignatureCache>,
-        opener: &mut FrameOpener,
+        auditor: &Auditor,
+        mut use_secret: impl FnMut(UnwrappedSecret),
     ) -> Result<(), SliceError> {
         let generation = slice.cursor.next_generation;
         let is_for_this_leaf = KeyCursor { next_generation: generation, ..self.cursor } == slice.cursor;
@@ -78,13 +87,12 @@ impl KeyPath {
             }
             return Ok(());
         }
-        opener.insert_epoch(self.apply_slice(slice, cache, &opener.auditor)?);
+        use_secret(self.apply_slice(slice, cache, auditor)?);
         let mut result = Ok(());
         while result.is_ok()
             && let Some(bytes) = self.early_slices.remove(&self.cursor.next_generation)
         {
-            let epoch = self.apply_slice(&decode_slice(&bytes)?, cache, &opener.auditor);
-            result = epoch.map(|epoch| opener.insert_epoch(epoch));
+            result = self.apply_slice(&decode_slice(&bytes)?, cache, auditor).map(&mut use_secret);
         }
         // A forged generation number stops counting as a gap once an authentic slice arrives.
         self.highest_seen_generation = self.early_slices.last_key_value().map_or(0, |(generation, _)| *generation);
@@ -97,7 +105,7 @@ impl KeyPath {
         slice: &KeySlice<'_>,
         cache: Option<&dyn SignatureCache>,
         auditor: &Auditor,
-    ) -> Result<Epoch, SliceError> {
+    ) -> Result<UnwrappedSecret, SliceError> {
         let ([wrapped_secret, node_wraps @ ..], []) = slice.wraps.as_chunks() else {
             return Err(SliceError::Malformed);
         };
@@ -110,7 +118,7 @@ impl KeyPath {
         }
         let secret = unwrap_key(&keys[usize::from(slice.height)], wrapped_secret).ok_or(SliceError::Unauthentic)?;
         let generation = self.cursor.next_generation;
-        let message = encode_commitment(auditor.scope, generation, &secret);
+        let message = encode_commitment(auditor.scope, generation, slice.label, &secret);
         let verify = || self.signing_key.verify(COMMITMENT_CONTEXT, &[&message], &slice.commitment);
         let subject = (COMMITMENT_CONTEXT, auditor.scope.stream, self.signing_key);
         if !cache.map_or_else(verify, |cache| cache.verify(subject, slice.commitment, &message, &verify)) {
@@ -123,6 +131,6 @@ impl KeyPath {
         self.keys = keys;
         self.height = slice.height;
         self.cursor.next_generation += 1;
-        Ok(Epoch::from_generation(generation, &*secret))
+        Ok(UnwrappedSecret { generation, label: slice.label, secret })
     }
 }

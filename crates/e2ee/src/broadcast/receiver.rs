@@ -3,18 +3,19 @@
 use std::sync::Arc;
 
 use blindrelay_proto::clock_proof::{ClockNonce, ClockProof};
+use blindrelay_proto::distribution::ShareLabel;
 use blindrelay_proto::time::{MAX_CLOCK_RATE, find_earliest};
 use blindrelay_proto::{
-    Counters, Delegated, Entropy, Identity, Incarnation, Instant, KeyCursor, Now, StreamHeader, Ticket, Trust,
-    TrustError,
+    Bundle, ChannelSecret, Counters, Delegated, DistributorId, Entropy, Identity, Incarnation, Instant, KeyCursor, Now,
+    StreamHeader, StreamKind, Ticket, Trust, TrustError,
 };
 use bytes::Bytes;
 
 use super::backlog::decode_in_counter_order;
-use super::context::{Context, ReceiverEvent};
+use super::context::{Context, KeyStreamRequest, ReceiverEvent};
+use super::key_sources::KeySources;
 use super::limits::FRESHNESS_WINDOW;
 use super::path::{SliceError, decode_slice};
-use super::signal::ViewerMessage;
 use super::subscription::Subscription;
 use crate::audit::{KeyLog, SignatureCache};
 use crate::frame::{BundleError, Position};
@@ -35,6 +36,8 @@ pub enum Announcement {
     Obsolete,
     /// It does not exceed a revoked incarnation that admitted the viewer. Pass it again at this time.
     Deferred(Instant),
+    /// It is the header of an external distributor's key stream.
+    KeyStream,
 }
 
 /// The incarnation before the adopted one. Signals overtake media, so its last bundles may arrive after the handshake.
@@ -55,6 +58,7 @@ fn erase_subscription(subscription: Option<Box<Subscription>>, context: &mut Con
 pub struct BroadcastReceiver {
     context: Context,
     trust: Trust,
+    sources: KeySources,
     /// When every frame that an earlier run accepted is stale, so that `Context::initial_position` has no more use.
     initial_position_expiry: Instant,
     /// The highest incarnation that admitted this viewer. No other one up to it is followed again (I6).
@@ -85,6 +89,9 @@ impl BroadcastReceiver {
             identity,
             device: entropy.generate_u64(),
             attempt: 0,
+            channel_secret: None,
+            earlier_run_end: Some(now.instant),
+            requests: Default::default(),
             initial_position: last_position,
             gap_origin: last_position,
             exited_device: None,
@@ -100,6 +107,7 @@ impl BroadcastReceiver {
         Self {
             context,
             trust,
+            sources: KeySources::default(),
             initial_position_expiry: now.instant + FRESHNESS_WINDOW,
             highest_adopted: None,
             highest_adopted_expiry: None,
@@ -119,6 +127,11 @@ impl BroadcastReceiver {
     /// publisher then bounds the frames of all other runs. Call it before the first header.
     pub fn set_exited_device(&mut self, device_id: u64) {
         self.context.exited_device = Some(device_id);
+    }
+
+    /// Lets the viewer use external distributors. Call it before the first header.
+    pub fn set_channel_secret(&mut self, channel_secret: Option<ChannelSecret>) {
+        self.context.channel_secret = channel_secret;
     }
 
     /// Shares the results of signature checks with the other users of `cache`.
@@ -183,7 +196,13 @@ impl BroadcastReceiver {
             return Ok(Announcement::Current);
         }
         let header = self.trust.verify(signed, now.wall)?;
-        if header.channel != self.context.ticket.get_unverified().channel {
+        let channel = self.context.ticket.get_unverified().channel;
+        if header.kind == (StreamKind::Keys { channel }) {
+            self.sources.handle_announcement(now.instant, signed, &mut self.context);
+            self.advance(now);
+            return Ok(Announcement::KeyStream);
+        }
+        if header.channel != channel {
             return Err(TrustError::Unauthorized);
         }
         if now.instant >= self.initial_position_expiry {
@@ -208,7 +227,8 @@ impl BroadcastReceiver {
         self.finish_subscription(replaced);
         let is_successor = self.highest_adopted.is_some()
             || self.context.initial_position.is_some_and(|position| position.incarnation < header.incarnation);
-        self.announced = Some(Box::new(Subscription::new(signed.clone(), is_successor, &self.context)));
+        self.announced = Some(Box::new(Subscription::new(signed.clone(), is_successor)));
+        self.sources.follow_incarnation(now.instant, header, &mut self.context);
         self.advance(now);
         Ok(Announcement::New)
     }
@@ -227,12 +247,14 @@ impl BroadcastReceiver {
             self.erase_superseded_incarnation();
         }
         self.expire_superseded_incarnation(now.instant);
+        self.sources.check_credentials(now, &trust, &mut self.context);
         self.trust = trust;
     }
 
-    /// Returns whether the publisher's signed heartbeat reports a queue in which this viewer's hello may be waiting.
+    /// Returns whether a distributor's signed heartbeat reports a queue in which this viewer's hello may be waiting.
     pub fn is_waiting_in_queue(&self, now: Instant) -> bool {
         self.announced.as_ref().or(self.adopted.as_ref()).is_some_and(|newest| newest.is_waiting_in_queue(now))
+            || self.sources.is_waiting_in_queue(now)
     }
 
     /// Returns whether the publisher has stopped answering this admitted viewer. Its bound on the age of frames then
@@ -256,33 +278,48 @@ impl BroadcastReceiver {
         }
     }
 
-    /// Processes a signal from the publisher.
+    /// Processes a signal from a distributor.
     pub fn handle_signal(&mut self, now: Now, signal: &[u8]) {
         let result = decode_signal(signal).and_then(|signal| {
             let (subscription, context) = self.get_newest().ok_or(SignalError::UnknownIncarnation)?;
-            subscription.handle_signal(now, signal, context)
+            (subscription.handle_signal(now, signal, context))
+                .or_else(|error| self.sources.handle_signal(now, signal, &mut self.context).map_err(|_| error))
         });
         match result {
-            Ok(None) => {
-                if let Some(admitted) = self.announced.take_if(|announced| announced.get_cursor().is_some()) {
-                    self.highest_adopted = Some(admitted.header.incarnation);
-                    self.highest_adopted_expiry = None;
-                    self.erase_superseded_incarnation();
-                    self.superseded = (self.adopted.replace(admitted))
-                        .map(|subscription| Superseded { subscription, expiry: now.instant + FRESHNESS_WINDOW });
-                }
-                self.advance(now);
-            }
+            Ok(None) => self.advance(now),
             Ok(Some(refusal)) => {
                 self.report_gaps(GapCounter::take_passed_gap);
                 self.context.output.push_event(ReceiverEvent::Refused(refusal));
-                self.erase_subscriptions();
+                self.erase_subscriptions(now.instant);
             }
             Err(error) => self.context.output.counters.increment(error),
         }
     }
 
-    fn erase_subscriptions(&mut self) {
+    /// Passes new keys between the sources and the subscriptions, and adopts an incarnation that has become readable.
+    fn apply_keys(&mut self, now: Instant) {
+        for subscription in self.adopted.iter_mut().chain(&mut self.announced) {
+            subscription.take_shares(now, &mut self.sources, &mut self.context);
+        }
+        if let Some(admitted) = self.announced.take_if(|announced| announced.get_next_generation().is_some()) {
+            self.highest_adopted = Some(admitted.header.incarnation);
+            self.highest_adopted_expiry = None;
+            self.erase_superseded_incarnation();
+            self.superseded = (self.adopted.replace(admitted))
+                .map(|subscription| Superseded { subscription, expiry: now + FRESHNESS_WINDOW });
+        }
+        // The sources know of every generation but those of the embedded distributor.
+        if let Some(label) = self.get_newest_key().filter(|_| self.key_cursor().is_some()) {
+            self.sources.record_embedded_delivery(now, label, &mut self.context);
+        }
+        let uses_embedded = self.sources.uses_embedded();
+        if let Some((subscription, context)) = self.get_newest() {
+            subscription.set_embedded(now, uses_embedded, context);
+        }
+    }
+
+    fn erase_subscriptions(&mut self, now: Instant) {
+        self.sources.close(now, &mut self.context);
         erase_subscription(self.adopted.take(), &mut self.context);
         erase_subscription(self.announced.take(), &mut self.context);
         erase_subscription(self.superseded.take().map(|superseded| superseded.subscription), &mut self.context);
@@ -294,6 +331,31 @@ impl BroadcastReceiver {
         self.context.output.signals.pop_front().map(|(_, signal)| signal)
     }
 
+    /// Returns the next request for the key stream of an external distributor.
+    pub fn poll_key_stream_request(&mut self) -> Option<(DistributorId, KeyStreamRequest)> {
+        self.context.requests.pop_front()
+    }
+
+    /// Iterates over the key streams that a new relay must be asked to follow, each with its cursor.
+    pub fn iterate_key_streams(&self) -> impl Iterator<Item = (DistributorId, Option<KeyCursor>)> {
+        self.sources.iterate_streams()
+    }
+
+    /// Returns the external distributor that supplies the keys, if one does.
+    pub fn get_distributor(&self) -> Option<DistributorId> {
+        self.sources.get_current()
+    }
+
+    /// Records the relay's statement that the key stream of `distributor` does not arrive.
+    pub fn handle_key_stream_stall(&mut self, distributor: DistributorId) {
+        self.sources.handle_stall(distributor);
+    }
+
+    /// Processes a key stream's `heartbeat`, which explains why a hello has no reply yet.
+    pub fn handle_key_stream_heartbeat(&mut self, now: Now, heartbeat: &[u8]) {
+        self.sources.handle_heartbeat(now.instant, heartbeat, &self.context);
+    }
+
     /// Returns the nonce of the next clock request for the relay.
     pub fn poll_clock_request(&mut self) -> Option<ClockNonce> {
         self.context.clock_request.take()
@@ -301,20 +363,25 @@ impl BroadcastReceiver {
 
     /// Tightens the bound on frame ages, if `proof` is authentic and answers a clock request of this viewer.
     pub fn handle_clock_proof(&mut self, now: Now, proof: &ClockProof) {
-        let result = (self.adopted.as_mut().ok_or(SignalError::UnknownIncarnation))
-            .and_then(|adopted| adopted.handle_clock_proof(now.instant, proof, &mut self.context));
-        if let Err(error) = result {
-            self.context.output.counters.increment(error);
+        let mut result = Err(SignalError::UnknownIncarnation);
+        for subscription in self.announced.iter_mut().chain(&mut self.adopted) {
+            result = result.or_else(|_| subscription.handle_clock_proof(now.instant, proof, &mut self.context));
+        }
+        match result {
+            Ok(()) => self.apply_keys(now.instant),
+            Err(error) => self.context.output.counters.increment(error),
         }
     }
 
     /// Sends the pending request, or else a challenge, at once. Call it after switching to another relay.
     pub fn handle_path_change(&mut self, now: Now) {
         self.context.output.signals.clear();
-        if let Some((subscription, context)) = self.get_newest() {
+        self.context.requests.retain(|(_, request)| !matches!(request, KeyStreamRequest::Signal(_)));
+        self.sources.handle_path_change();
+        if let Some((subscription, _)) = self.get_newest() {
             subscription.handle_path_change();
-            subscription.advance(now.instant, context);
         }
+        self.advance(now);
     }
 
     /// Skips every frame that was sealed before `now`, the end of a suspension. This process may be a restored memory
@@ -327,35 +394,57 @@ impl BroadcastReceiver {
         }
     }
 
-    /// Returns which slices this viewer needs, once it is admitted.
+    /// Returns the newest generation that this viewer has, of the newest incarnation that it can read.
+    pub fn get_newest_key(&self) -> Option<ShareLabel> {
+        let adopted = self.adopted.as_ref()?;
+        let generation = adopted.get_next_generation()?.saturating_sub(1);
+        Some(ShareLabel { incarnation: adopted.header.incarnation.number, generation })
+    }
+
+    /// Returns whether a key is missing for the newest `bundle`, or `None` if the viewer cannot read its incarnation.
+    pub fn lacks_key(&self, bundle: &Bundle<'_>) -> Option<bool> {
+        self.adopted
+            .as_ref()
+            .filter(|adopted| adopted.header.incarnation.number == bundle.incarnation)?
+            .lacks_key(bundle)
+    }
+
+    /// Returns which slices of the embedded distributor this viewer needs, once that has admitted it.
     pub fn key_cursor(&self) -> Option<KeyCursor> {
         self.adopted.as_ref()?.get_cursor()
     }
 
     /// Applies a slice of a key update. If no correct slice follows an error or a gap, the viewer handshakes again.
     pub fn handle_key_slice(&mut self, now: Now, slice: &[u8]) -> Result<(), SliceError> {
-        let result = decode_slice(slice).and_then(|slice| match &mut self.adopted {
-            Some(subscription) => subscription.handle_slice(now.instant, &slice, &mut self.context),
-            None => Ok(()),
+        let result = decode_slice(slice).and_then(|slice| {
+            self.sources.handle_slice(now.instant, &slice, &mut self.context)?;
+            (self.adopted.as_mut())
+                .map_or(Ok(()), |adopted| adopted.handle_slice(now.instant, &slice, &mut self.context))
         });
+        self.apply_keys(now.instant);
         result.inspect_err(|error| self.context.output.counters.increment(*error))
     }
 
     /// Verifies a bundle and releases its frames, or keeps them for up to 5 s until their keys arrive.
     /// Returns the bundle's authenticated incarnation and sequence number, also for a fresh heartbeat or a duplicate.
     pub fn handle_bundle(&mut self, now: Now, bytes: Bytes) -> Result<(Incarnation, u64), BundleError> {
-        self.accept_bundle(now, &bytes).inspect_err(|error| self.context.output.counters.increment(*error))
+        let result = self.accept_bundle(now, &bytes);
+        self.apply_keys(now.instant);
+        result.inspect_err(|error| self.context.output.counters.increment(*error))
     }
 
     fn accept_bundle(&mut self, now: Now, bytes: &Bytes) -> Result<(Incarnation, u64), BundleError> {
         let bundle = decode_in_counter_order(bytes).map_err(|_| BundleError::Malformed)?;
-        let mut error = BundleError::UnknownIncarnation;
+        let (mut error, followed) = (BundleError::UnknownIncarnation, self.get_incarnation());
         self.expire_superseded_incarnation(now.instant);
         let superseded = self.superseded.as_mut().map(|superseded| &mut superseded.subscription);
         for subscription in self.announced.iter_mut().chain(&mut self.adopted).chain(superseded) {
             let has_expired = subscription.signed_header.credential.get_unverified().expiry <= now.wall;
             if subscription.header.incarnation.number == bundle.incarnation && !has_expired {
-                if subscription.verify_bundle(&bundle, bytes, &self.context) {
+                if self.context.verify_bundle(&subscription.header, &bundle, bytes) {
+                    if followed == Some(subscription.header.incarnation) {
+                        self.sources.record_media_bundle(now.instant, &subscription.header, &bundle, &mut self.context);
+                    }
                     return subscription
                         .accept_bundle(now.instant, &bundle, bytes, &mut self.context)
                         .map(|()| (subscription.header.incarnation, bundle.sequence));
@@ -376,7 +465,7 @@ impl BroadcastReceiver {
         for subscription in self.announced.iter_mut().chain(&mut self.adopted).chain(superseded) {
             if subscription.header.incarnation.number == bundle.incarnation
                 && bundle.is_final()
-                && subscription.verify_bundle(&bundle, bytes, &self.context)
+                && self.context.verify_bundle(&subscription.header, &bundle, bytes)
             {
                 subscription.get_gap_counter().record_bundle(now.instant, &bundle, self.context.is_video_declined);
             }
@@ -387,9 +476,9 @@ impl BroadcastReceiver {
     pub fn leave(&mut self, now: Now) {
         self.report_gaps(GapCounter::take_exit_gap);
         if let Some(subscription) = &mut self.adopted {
-            subscription.send_message(now.instant, &ViewerMessage::Leave, &mut self.context);
+            subscription.set_embedded(now.instant, false, &mut self.context);
         }
-        self.erase_subscriptions();
+        self.erase_subscriptions(now.instant);
     }
 
     /// Returns the next event.
@@ -403,15 +492,22 @@ impl BroadcastReceiver {
     /// Retransmits requests, challenges the publisher if frame ages are in doubt, and handshakes again if keys are late.
     pub fn advance(&mut self, now: Now) {
         self.expire_superseded_incarnation(now.instant);
-        if let Some((subscription, context)) = self.get_newest() {
-            subscription.advance(now.instant, context);
+        self.sources.check_credentials(now, &self.trust, &mut self.context);
+        self.apply_keys(now.instant);
+        if let Some(subscription) = self.announced.as_mut().or(self.adopted.as_mut()) {
+            subscription.advance(now.instant, self.sources.iterate_streams().next().is_some(), &mut self.context);
+            self.sources.advance(now.instant, subscription.get_next_generation().is_some(), &mut self.context);
         }
     }
 
     /// Returns when `advance` must run next.
     pub fn poll_timeout(&self) -> Option<Instant> {
         let newest = self.announced.as_ref().or(self.adopted.as_ref())?;
-        find_earliest([newest.poll_timeout(), self.superseded.as_ref().map(|superseded| superseded.expiry)])
+        find_earliest([
+            newest.poll_timeout(),
+            self.sources.poll_timeout(),
+            self.superseded.as_ref().map(|superseded| superseded.expiry),
+        ])
     }
 
     /// Returns the counts of dropped input. `frame_without_key` counts authentic frames that could not be decrypted.

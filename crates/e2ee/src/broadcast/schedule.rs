@@ -9,6 +9,7 @@ use blindrelay_proto::{Instant, Track};
 use zeroize::Zeroizing;
 
 use super::limits::{FRESHNESS_WINDOW, MAX_KEY_WAIT, VALIDITY};
+use super::signal::GrantedKeys;
 use crate::epoch::Epoch;
 use crate::frame::{OutgoingFrame, SealError};
 use crate::sealer::FrameSealer;
@@ -31,14 +32,16 @@ const KEYFRAME_RESOLUTION: Duration = Duration::from_millis(20);
 struct PendingGeneration {
     epoch: Epoch,
     valid_until: Instant,
-    /// `None` until a relay has the generation's update. It seals no frame before that, because no viewer could open it.
+    /// Whether a relay has an update with the generation. It seals no frame before that, because no viewer could open it.
+    is_stored: bool,
+    /// `None` until relays have the updates of all distributors.
     activate_at: Option<Instant>,
     lead: Duration,
 }
 
 impl PendingGeneration {
     fn is_usable(&self, now: Instant) -> bool {
-        self.activate_at.is_some() && now < self.valid_until
+        self.is_stored && now < self.valid_until
     }
 }
 
@@ -80,6 +83,10 @@ impl KeySchedule {
         now < self.compute_valid_until()
     }
 
+    pub fn view_time(&self) -> Option<Instant> {
+        self.view_time
+    }
+
     pub fn is_paused(&self, now: Instant) -> bool {
         now >= self.sealer.valid_until && !self.pending.iter().any(|generation| generation.is_usable(now))
     }
@@ -112,13 +119,29 @@ impl KeySchedule {
         self.pending.push_back(PendingGeneration {
             epoch,
             valid_until: self.compute_valid_until(),
+            is_stored: false,
             activate_at: None,
             lead: ACTIVATION_LEAD + Duration::from_micros(update_length as u64 / LEAD_BYTES_PER_MICROSECOND),
         });
     }
 
+    /// Adds a generation that no later view extends, because other processes decide who gets it.
+    pub fn push_frozen_generation(&mut self, now: Instant, epoch: Epoch) {
+        while self.pending.pop_front_if(|generation| now >= generation.valid_until).is_some() {}
+        self.freeze(epoch.generation() + 1);
+        self.push_generation(epoch, 0);
+    }
+
+    /// Lets `generation` and its predecessors replace one that has expired. The oldest goes first, so the viewers of a
+    /// working distributor have had its key for longest.
+    pub fn mark_usable(&mut self, generation: u64) {
+        let stored = self.pending.iter_mut().take_while(|pending| pending.epoch.generation() <= generation);
+        stored.for_each(|pending| pending.is_stored = true);
+    }
+
     /// Starts the lead time of `generation` and its predecessors. A viewer needs their slices in order.
     pub fn handle_update_stored(&mut self, now: Instant, generation: u64) {
+        self.mark_usable(generation);
         let mut earliest = now;
         for pending in self.pending.iter_mut().take_while(|pending| pending.epoch.generation() <= generation) {
             earliest = *pending.activate_at.get_or_insert(earliest.max(now + pending.lead));
@@ -176,7 +199,7 @@ impl KeySchedule {
 
     /// Returns the earliest readable step of each generation, from a joiner's first keyframe through the pending ones.
     /// A device that is a member since `member_since` may read back to that instant, within `MEMBER_HISTORY`.
-    pub fn collect_epochs(&mut self, now: Instant, member_since: Option<Instant>) -> Vec<(u64, Zeroizing<Vec<u8>>)> {
+    fn list_epochs(&mut self, now: Instant, member_since: Option<Instant>) -> Vec<&Epoch> {
         self.refresh(now);
         let keyframe_time = self.keyframe_times.iter().flatten().min().copied();
         let member_start = member_since.map(|member_since| member_since.max(now - MEMBER_HISTORY));
@@ -187,12 +210,30 @@ impl KeySchedule {
             .chain(self.pending.iter().map(|generation| &generation.epoch))
             .collect();
         epochs.dedup_by_key(|epoch| epoch.generation());
-        epochs.into_iter().map(|epoch| (epoch.key_id, Zeroizing::new(epoch.base_key.as_bytes().to_vec()))).collect()
+        epochs
+    }
+
+    /// Returns the keys of a grant for a device that is a member since `member_since`, or for a joiner.
+    pub fn collect_epochs(&mut self, now: Instant, member_since: Option<Instant>) -> GrantedKeys {
+        let copy_key = |epoch: &Epoch| (epoch.key_id, Zeroizing::new(epoch.base_key.as_bytes().to_vec()));
+        GrantedKeys::Epochs(self.list_epochs(now, member_since).into_iter().map(copy_key).collect())
+    }
+
+    /// Returns the oldest generation that a joiner needs, or 0 without any.
+    pub fn find_first_generation(&mut self, now: Instant) -> u64 {
+        self.list_epochs(now, None).first().map_or(0, |epoch| epoch.generation())
     }
 
     /// Records that a viewer was admitted that may refuse every keyframe so far.
     pub fn defer_keyframe_request(&mut self) {
         self.is_keyframe_awaited = true;
+    }
+
+    /// Records an admission at `now`, and returns whether it should ask the media source for a keyframe.
+    pub fn record_admission(&mut self, now: Instant, may_refuse_keyframe: bool) -> bool {
+        let is_due = self.poll_keyframe_request(now);
+        self.is_keyframe_awaited |= may_refuse_keyframe && !is_due;
+        is_due
     }
 
     /// Returns whether a deferred request is due. It has the same conditions as that of an admission, so restarts do
@@ -203,8 +244,7 @@ impl KeySchedule {
         is_due
     }
 
-    /// Returns whether an admission at `now` should ask the media source for a keyframe.
-    pub fn poll_keyframe_request(&mut self, now: Instant) -> bool {
+    fn poll_keyframe_request(&mut self, now: Instant) -> bool {
         let is_due = now >= self.next_keyframe_request
             && self.has_video(now)
             && self.keyframe_times.iter().flatten().all(|&time| now - time > MAX_KEYFRAME_AGE);

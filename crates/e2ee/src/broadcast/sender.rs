@@ -5,14 +5,18 @@ use std::time::Duration;
 
 use blindrelay_proto::bundle::Heartbeat;
 use blindrelay_proto::clock_proof::{ClockNonce, ClockProof};
+use blindrelay_proto::distribution::{Applicant, Clearance, Distribution};
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{
-    Counters, Entropy, Identity, Incarnation, Instant, Now, Route, Serial, StreamHeader, StreamId, SubscriberId,
+    ChannelSecret, Counters, DistributorId, Entropy, Identity, Instant, Now, Route, StreamHeader, StreamId, StreamKind,
 };
 use bytes::Bytes;
 
 use super::distributor::{Distributor, SenderStats};
+use super::offer::{DistributorReport, Offer};
+use super::origin::StreamOrigin;
 use super::schedule::KeySchedule;
+use super::share_source::ShareSource;
 use crate::audit::KeyLog;
 use crate::epoch::Epoch;
 use crate::frame::{OutgoingFrame, SealError};
@@ -39,6 +43,9 @@ pub struct BroadcastSender {
     identity: Identity,
     entropy: Entropy,
     schedule: KeySchedule,
+    /// Present with external distributors. Otherwise each update of the embedded one is a generation, which roster
+    /// views extend until an eviction freezes it.
+    shares: Option<ShareSource>,
     /// The creation of the newest generation that may seal frames.
     last_rotation_at: Option<Instant>,
     /// Whether that generation is frozen.
@@ -50,13 +57,32 @@ pub struct BroadcastSender {
 
 impl BroadcastSender {
     /// Starts an incarnation. `identity` must be new. Nothing is sealed and nobody admitted before the first view time.
-    pub fn new(now: Now, channel: StreamId, incarnation_number: u64, identity: Identity, mut entropy: Entropy) -> Self {
-        let incarnation = Incarnation { number: incarnation_number, signing_key: identity.public().signing };
-        let header = StreamHeader { channel, incarnation, exchange_key: identity.public().exchange };
+    pub fn new(now: Now, channel: StreamId, incarnation_number: u64, identity: Identity, entropy: Entropy) -> Self {
+        Self::with_distributors(now, channel, incarnation_number, identity, None, Vec::new(), entropy)
+    }
+
+    /// Like [`new`](Self::new), and uses the external `distributors` if there is a `channel_secret`.
+    pub fn with_distributors(
+        now: Now,
+        channel: StreamId,
+        incarnation_number: u64,
+        identity: Identity,
+        channel_secret: Option<&ChannelSecret>,
+        distributors: Vec<DistributorId>,
+        mut entropy: Entropy,
+    ) -> Self {
+        let channel_secret = channel_secret.filter(|_| !distributors.is_empty());
+        let shares = channel_secret.map(|secret| ShareSource::new(now.instant, secret.clone(), &distributors));
+        let distribution = channel_secret.map(|secret| Distribution { secret_id: secret.compute_id(), distributors });
+        let kind = distribution.map_or(StreamKind::Media, StreamKind::DistributedMedia);
+        let header = StreamHeader::new(channel, incarnation_number, identity.public(), kind);
         let distributor = Distributor::new(now.instant, header, identity.clone(), entropy.fork());
+        let mut sealer = FrameSealer::new(now.instant, distributor.auditor.clone());
+        sealer.bundle_generation = shares.is_some().then_some(0);
         Self {
-            schedule: KeySchedule::new(FrameSealer::new(now.instant, distributor.auditor.clone())),
+            schedule: KeySchedule::new(sealer),
             distributor,
+            shares,
             identity,
             entropy,
             last_rotation_at: None,
@@ -80,8 +106,10 @@ impl BroadcastSender {
 
     /// Fixes the expiry of every existing generation, and schedules a new one.
     pub fn freeze_generations(&mut self) {
-        self.schedule.freeze(self.distributor.generation() + 1);
-        self.is_frozen = true;
+        if self.shares.is_none() {
+            self.schedule.freeze(self.distributor.generation() + 1);
+            self.is_frozen = true;
+        }
     }
 
     /// Records that every removal confirmed before `view_time` was passed to `handle_revocations`.
@@ -92,7 +120,7 @@ impl BroadcastSender {
         }
         self.distributor.handle_view_time(view_time.min(now.instant));
         self.schedule.handle_view_time(view_time.min(now.instant));
-        if self.distributor.generation() == 0 {
+        if self.shares.is_none() && self.distributor.generation() == 0 {
             self.advance(now);
             // Nobody needs the first update: every viewer gets that generation with its grant.
             self.distributor.skip_storage();
@@ -100,23 +128,39 @@ impl BroadcastSender {
         }
     }
 
-    /// Admits or refuses the viewer of the oldest finished job, and returns the reply with its route.
-    /// Call it only while the uplink has room, so that the queue stays where duplicates are recognized.
-    ///
-    /// `is_covered` returns whether roster views cover a ticket's subscriber and serial. Until then the job waits.
-    pub fn poll_reply(
-        &mut self,
-        now: Now,
-        is_covered: impl FnMut(SubscriberId, Serial) -> bool,
-    ) -> Option<(Route, Bytes)> {
-        self.distributor.poll_reply(now, is_covered, |admission| {
-            if self.schedule.poll_keyframe_request(now.instant) {
-                self.event = Some(SenderEvent::KeyframeRequested);
-            } else if admission.may_refuse_keyframe {
-                self.schedule.defer_keyframe_request();
+    /// Records that this is still the channel's publisher at `view_time`, and has applied every manifest that a roster
+    /// majority had stored by then. With external distributors, new generations need no more than that.
+    pub fn handle_manifest_view_time(&mut self, now: Now, view_time: Instant) {
+        if self.shares.is_some() {
+            self.schedule.handle_view_time(view_time.min(now.instant));
+        }
+    }
+
+    /// Returns the oldest offer for the external distributors from `generation` on.
+    pub fn find_offer(&self, now: Now, generation: u64) -> Option<Offer> {
+        self.shares.as_ref()?.find_offer(now.instant, generation)
+    }
+
+    /// Processes an authentic `report` of the external `distributor`.
+    pub fn handle_report(&mut self, now: Now, distributor: DistributorId, report: DistributorReport) {
+        match (report, &mut self.shares) {
+            (DistributorReport::Stored(label), Some(shares))
+                if label.incarnation == self.distributor.header().incarnation.number =>
+            {
+                shares.handle_stored(now.instant, Some(distributor), label.generation, &mut self.schedule)
             }
-            self.schedule.collect_epochs(now.instant, admission.member_since)
-        })
+            (DistributorReport::Admitted { may_refuse_keyframe }, Some(_))
+                if self.schedule.record_admission(now.instant, may_refuse_keyframe) =>
+            {
+                self.event = Some(SenderEvent::KeyframeRequested)
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns how many external distributors have recently stored a generation at a relay.
+    pub fn count_active_distributors(&self) -> usize {
+        self.shares.as_ref().map_or(0, ShareSource::count_active_distributors)
     }
 
     /// Signs the current timestamp for `nonce`.
@@ -139,11 +183,6 @@ impl BroadcastSender {
             self.last_rotation_at = Some(now);
             self.is_frozen = false;
         }
-    }
-
-    /// Records that a relay has the updates up to `generation`, which starts their lead time.
-    pub fn handle_update_stored(&mut self, now: Now, generation: u64) {
-        self.schedule.handle_update_stored(now.instant, self.distributor.handle_update_stored(generation));
     }
 
     /// Seals `frame` into the open bundle and returns its counter. Read `now` after receiving the payload.
@@ -183,14 +222,16 @@ impl BroadcastSender {
         self.has_ended = true;
     }
 
-    /// Signs and returns the open bundle. It carries a heartbeat if it has no frames, or while hellos are queued.
-    pub fn finish_bundle(&mut self, now: Now) -> Bytes {
-        self.finish_partial_bundle(now, &[])
-    }
-
     /// Like [`finish_bundle`](Self::finish_bundle), for a bundle whose last picture continues with `pending_frames`.
     pub fn finish_partial_bundle(&mut self, now: Now, pending_frames: &[OutgoingFrame]) -> Bytes {
-        let heartbeat = Heartbeat { has_ended: self.has_ended, ..self.distributor.create_heartbeat(now) };
+        let pause_time = (!self.schedule.is_view_fresh(now.instant)).then_some(now.wall);
+        let silent_distributors = self.shares.as_ref().map_or(0, ShareSource::get_silent_mask);
+        let heartbeat = Heartbeat {
+            pause_time,
+            silent_distributors,
+            has_ended: self.has_ended,
+            ..self.distributor.create_heartbeat(now)
+        };
         self.schedule.sealer.finish_partial_bundle(Some(&self.identity), Some(heartbeat), pending_frames)
     }
 
@@ -204,22 +245,6 @@ impl BroadcastSender {
         self.event.take()
     }
 
-    /// Expires sessions, and creates a generation if one is due.
-    pub fn advance(&mut self, now: Now) {
-        self.distributor.advance(now);
-        if self.distributor.take_eviction() {
-            self.freeze_generations();
-        }
-        self.has_admission_queue = !self.distributor.get_admission_delay(now).is_zero();
-        if self.get_generation_time().is_some_and(|time| time <= now.instant) {
-            self.create_generation(now.instant);
-        }
-        self.schedule.refresh(now.instant);
-        if self.schedule.poll_deferred_keyframe_request(now.instant) {
-            self.event = Some(SenderEvent::KeyframeRequested);
-        }
-    }
-
     fn get_rotation_time(&self) -> Instant {
         let interval = match (self.is_frozen || self.distributor.has_eviction(), self.has_admission_queue) {
             (false, _) => MAX_ROTATION_INTERVAL,
@@ -231,12 +256,7 @@ impl BroadcastSender {
 
     fn get_generation_time(&self) -> Option<Instant> {
         let time = find_earliest([Some(self.get_rotation_time()), self.distributor.get_insertion_time()]);
-        time.filter(|_| self.distributor.can_publish())
-    }
-
-    /// Returns when `advance` must run next. Expiries need no timer: they matter only to the next generation.
-    pub fn poll_timeout(&self) -> Option<Instant> {
-        find_earliest([self.get_generation_time(), self.distributor.poll_timeout()])
+        time.filter(|_| self.shares.is_none() && self.distributor.can_publish())
     }
 
     /// Returns the current sizes and totals.
@@ -247,5 +267,69 @@ impl BroadcastSender {
     /// Returns the counts of dropped input and refused viewers.
     pub fn counters(&self) -> &Counters {
         self.distributor.counters()
+    }
+}
+
+impl StreamOrigin for BroadcastSender {
+    fn distributor(&self) -> &Distributor {
+        &self.distributor
+    }
+
+    fn distributor_mut(&mut self) -> &mut Distributor {
+        &mut self.distributor
+    }
+
+    fn poll_reply(&mut self, now: Now, check: impl FnMut(&Applicant) -> Clearance) -> Option<(Route, Bytes)> {
+        self.distributor.poll_reply(now, check, |admission| {
+            if self.schedule.record_admission(now.instant, admission.may_refuse_keyframe) {
+                self.event = Some(SenderEvent::KeyframeRequested);
+            }
+            match &self.shares {
+                Some(shares) => shares.embedded.collect_shares(now.instant, &admission),
+                None => self.schedule.collect_epochs(now.instant, admission.member_since),
+            }
+        })
+    }
+
+    fn handle_update_stored(&mut self, now: Now, generation: u64) {
+        let stored_generation = self.distributor.handle_update_stored(generation);
+        let Some(shares) = &mut self.shares else {
+            return self.schedule.handle_update_stored(now.instant, stored_generation);
+        };
+        self.schedule.sealer.bundle_generation = Some(stored_generation);
+        while let Some(label) = shares.embedded.poll_stored_share(stored_generation) {
+            shares.handle_stored(now.instant, None, label.generation, &mut self.schedule);
+        }
+    }
+
+    fn finish_bundle(&mut self, now: Now) -> Bytes {
+        self.finish_partial_bundle(now, &[])
+    }
+
+    fn advance(&mut self, now: Now) {
+        self.distributor.advance(now);
+        if self.distributor.take_eviction() {
+            self.freeze_generations();
+        }
+        self.has_admission_queue = !self.distributor.get_admission_delay(now).is_zero();
+        if let Some(shares) = &mut self.shares {
+            shares.advance(now, &mut self.schedule, &mut self.entropy);
+            shares.embedded.advance(now.instant, &mut self.distributor);
+        } else if self.get_generation_time().is_some_and(|time| time <= now.instant) {
+            self.create_generation(now.instant);
+        }
+        self.schedule.refresh(now.instant);
+        if self.schedule.poll_deferred_keyframe_request(now.instant) {
+            self.event = Some(SenderEvent::KeyframeRequested);
+        }
+    }
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        find_earliest([
+            self.get_generation_time(),
+            self.shares.as_ref().and_then(|shares| shares.get_draw_time(&self.schedule)),
+            self.shares.as_ref().and_then(|shares| shares.embedded.poll_timeout(&self.distributor)),
+            self.distributor.poll_timeout(),
+        ])
     }
 }

@@ -1,13 +1,16 @@
 //! The signals between a viewer and a publisher, and the values that both derive.
 
+use blindrelay_proto::distribution::ShareLabel;
 use blindrelay_proto::identity::derive_secret;
 use blindrelay_proto::{Credential, KeyCursor, Signed, StreamHeader, TrustError, codec};
+use blindrelay_sframe::BaseKey;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use super::compact_ticket::CompactTicket;
 use crate::audit::Scope;
+use crate::epoch::Epoch;
 use crate::wrap::SecretKey;
 
 /// The signature context of a commitment to a generation secret.
@@ -101,6 +104,13 @@ pub enum EarlierRun {
     Exited { device: u64 },
 }
 
+impl EarlierRun {
+    /// Returns whether the viewer needs [`Grant::first_timestamp_ms`].
+    pub fn needs_bound(self) -> bool {
+        matches!(self, Self::Unknown | Self::Exited { .. })
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub enum ViewerMessage {
     /// Asks for the publisher's clock, confirms the session and sets its return route.
@@ -115,7 +125,7 @@ pub enum ViewerMessage {
 }
 
 /// A signal from a publisher.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum PublisherSignal<'a> {
     /// The second Noise message, then a sealed [`Verdict`].
     Reply {
@@ -137,11 +147,31 @@ pub struct Grant {
     pub timestamp_ms: u64,
     /// An earlier run of the viewer may have accepted the frames with a lower timestamp.
     pub first_timestamp_ms: u64,
-    pub epochs: GrantedKeys,
+    pub keys: GrantedKeys,
 }
 
-/// A key ID and its base key for each readable generation before that of a grant's cursor.
-pub type GrantedKeys = Vec<(u64, Zeroizing<Vec<u8>>)>;
+/// The readable generations that no update from a grant's cursor on carries.
+#[derive(Serialize, Deserialize)]
+pub enum GrantedKeys {
+    /// Key IDs with their base keys, from an incarnation without external distributors.
+    Epochs(Vec<(u64, Zeroizing<Vec<u8>>)>),
+    /// Shares. Those of the embedded distributor are the generation secrets themselves.
+    Shares(Vec<(ShareLabel, SecretKey)>),
+}
+
+impl GrantedKeys {
+    /// Returns the epochs in a grant of the embedded distributor.
+    pub fn list_epochs(&self) -> Vec<Epoch> {
+        match self {
+            Self::Epochs(keys) => {
+                keys.iter().map(|(key_id, key)| Epoch { key_id: *key_id, base_key: BaseKey::new(key) }).collect()
+            }
+            Self::Shares(secrets) => {
+                secrets.iter().map(|(label, secret)| Epoch::from_generation(label.generation, &**secret)).collect()
+            }
+        }
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 pub enum PublisherMessage {
@@ -170,7 +200,12 @@ pub fn derive_leaf_key(viewer_secret: &[u8; 32]) -> SecretKey {
 }
 
 /// Returns the bytes that a commitment signs.
-pub fn encode_commitment(scope: Scope, generation: u64, secret: &[u8; 16]) -> Zeroizing<Vec<u8>> {
+pub fn encode_commitment(
+    scope: Scope,
+    generation: u64,
+    label: Option<ShareLabel>,
+    secret: &[u8; 16],
+) -> Zeroizing<Vec<u8>> {
     let numbers = [scope.incarnation.to_be_bytes(), generation.to_be_bytes()];
-    Zeroizing::new([&scope.stream.0, numbers.as_flattened(), secret].concat())
+    Zeroizing::new([&scope.stream.0, numbers.as_flattened(), &codec::encode(&label), secret].concat())
 }

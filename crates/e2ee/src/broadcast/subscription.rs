@@ -1,32 +1,24 @@
-//! A viewer's state for one incarnation: its handshakes, its session and its waiting frames.
+//! A viewer's state for one incarnation of the publisher: the frame keys, the bound on frame ages, and the waiting frames.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use blindrelay_proto::clock_proof::ClockProof;
-use blindrelay_proto::identity::UnverifiedSignature;
 use blindrelay_proto::key_update::KeySlice;
-use blindrelay_proto::noise::{Handshake, Pattern};
 use blindrelay_proto::time::find_earliest;
-use blindrelay_proto::{Bundle, Counters, Delegated, Instant, KeyCursor, Now, Route, StreamHeader, codec};
-use blindrelay_sframe::BaseKey;
+use blindrelay_proto::{Bundle, Counters, Delegated, Instant, KeyCursor, Now, StreamHeader};
 use bytes::Bytes;
 
-use super::backlog::{Backlog, Progress, release_frames};
+use super::backlog::{Backlog, FrameKeys, Progress, release_frames};
 use super::clock_requests::{ClockQuery, ClockRequests};
-use super::compact_ticket::CompactTicket;
 use super::context::{Context, ReceiverEvent};
-use super::hello_schedule::{CONSTANT_RETRY_COUNT, HelloSchedule, Retry};
+use super::key_sources::KeySources;
 use super::limits::FRESHNESS_WINDOW;
-use super::path::{KeyPath, SliceError};
-use super::signal::{
-    EarlierRun, Grant, JoinRequest, PublisherMessage, PublisherSignal, Refusal, Verdict, ViewerMessage, ViewerSignal,
-    derive_leaf_key, encode_prologue,
-};
+use super::path::SliceError;
+use super::session::{Session, SessionEvent};
+use super::signal::{Grant, PublisherSignal, Refusal, ViewerMessage};
 use crate::anchor::Anchor;
-use crate::audit::{Auditor, Scope};
-use crate::channel::SignalChannel;
-use crate::epoch::Epoch;
+use crate::epoch::{Epoch, derive_generation_secret};
 use crate::frame::BundleError;
 use crate::gap_counter::GapCounter;
 use crate::opener::FrameOpener;
@@ -39,52 +31,22 @@ const CHALLENGE_AGE_RANGE_MS: Range<u64> = 4000..6500;
 const MAX_CHALLENGE_INTERVAL: Duration = Duration::from_secs(50);
 /// How long frames wait for a tighter anchor. It covers the round trip to the publisher, and delays fresher frames.
 const ANCHOR_TIMEOUT: Duration = Duration::from_millis(800);
-/// After this long a hello anchors frame ages too loosely, so a retry replaces it.
-const HELLO_LIFETIME: Duration = Duration::from_secs(5);
-/// The most hellos whose replies are awaited.
-const MAX_HELLO_COUNT: usize = 3;
-/// The same once the publisher has reported a queue. Behind a narrow uplink, a reply can take most of a minute.
-const MAX_QUEUED_HELLO_COUNT: usize = 8;
-/// After this many unanswered challenges, while bundles arrive, the session is presumed lost.
-const MAX_CHALLENGE_COUNT: u32 = 6;
-/// A proof shows that the path works, so an unanswered challenge is probably queued. Its retry waits this long.
-const QUEUED_CHALLENGE_TIMEOUT: Duration = Duration::from_secs(3);
-/// How long the correct slice may take after a rejected or premature one, before a new handshake.
-const SLICE_TIMEOUT: Duration = Duration::from_millis(500);
-/// How long a frame may wait for its slice before a new handshake.
-const KEY_TIMEOUT: Duration = Duration::from_millis(1200);
 
-struct PendingHello {
-    handshake: Handshake,
-    signal: Bytes,
-    first_sent_at: Instant,
-}
-
-/// What exists once the publisher has admitted the viewer. A new handshake replaces `channel` and `path`.
-struct Membership {
-    channel: SignalChannel,
-    path: KeyPath,
-    opener: FrameOpener,
-    /// Challenges carry the milliseconds since this instant as their nonce.
-    admitted_at: Instant,
-    /// The counters of `channel` follow the time since this instant.
-    hello_sent_at: Instant,
+/// What exists once the viewer has a key, and the publisher's answer to a request of its own (I7).
+struct Reader {
+    keys: FrameKeys,
     /// When the newest challenge or clock request was sent.
     challenged_at: Instant,
     /// Until when frames wait for the answer to a challenge, because the anchor is too loose for one of them.
     anchor_deadline: Option<Instant>,
-    /// How long the hello waited for its reply, or zero once a challenge has been answered.
-    hello_delay: Duration,
-    /// Whether `MAX_CHALLENGE_COUNT` challenges in a row have had no answer.
-    lacks_answer: bool,
-    /// Whether the publisher needs a challenge, to confirm the session or as the answer to a probe.
-    owes_challenge: bool,
+    /// How long the first request waited for its answer, or zero once a later one has been answered.
+    request_delay: Duration,
 }
 
-impl Membership {
-    /// Returns the opener and the first generation that it lacks, if frames may be opened.
-    fn get_keys(&mut self) -> Option<(&mut FrameOpener, u64)> {
-        self.anchor_deadline.is_none().then_some((&mut self.opener, self.path.cursor.next_generation))
+impl Reader {
+    /// Returns the keys, if frames may be opened.
+    fn get_keys(&mut self) -> Option<&mut FrameKeys> {
+        self.anchor_deadline.is_none().then_some(&mut self.keys)
     }
 }
 
@@ -92,47 +54,39 @@ pub struct Subscription {
     pub header: StreamHeader,
     /// `header` with the credential whose revocation ends this subscription.
     pub signed_header: Delegated<StreamHeader>,
-    auditor: Auditor,
-    hellos: Vec<PendingHello>,
-    /// Exists while a handshake is unfinished.
-    hello_schedule: Option<HelloSchedule>,
-    challenge_retry: Option<Retry>,
+    /// The session with the embedded distributor, while the viewer uses that.
+    session: Option<Box<Session>>,
     clock_requests: ClockRequests,
-    /// Whether an authentic bundle has arrived since the last challenge was sent.
-    has_new_bundle: bool,
-    membership: Option<Membership>,
-    was_confirmed: bool,
+    /// The send time of a clock request and the timestamp of its proof, if that has arrived before any key.
+    early_proof: Option<(Instant, u64)>,
+    /// Whether clock requests have long had no proof, and there is no session for a challenge.
+    lacks_proof: bool,
+    reader: Option<Reader>,
     /// The gap counter until the admission moves it to the opener.
     initial_gaps: GapCounter,
     /// Whether the publisher has signed the end of the broadcast.
     has_ended: bool,
     /// Whether the frames before that end were reported as missing, so that none may follow from a slower relay.
     has_final_gap: bool,
-    slice_deadline: Option<Instant>,
     backlog: Backlog,
 }
 
 impl Subscription {
     /// `signed_header` must have been verified. `is_successor` states that the viewer followed an earlier incarnation,
     /// so that frames before its first one count as missing.
-    pub fn new(signed_header: Delegated<StreamHeader>, is_successor: bool, context: &Context) -> Self {
+    pub fn new(signed_header: Delegated<StreamHeader>, is_successor: bool) -> Self {
         let header = signed_header.get_unverified().clone();
-        let scope = Scope { stream: header.channel, incarnation: header.incarnation.number };
         Self {
             header,
             signed_header,
-            auditor: Auditor { scope, key_log: context.key_log.clone() },
-            hellos: Vec::new(),
-            hello_schedule: Some(HelloSchedule::default()),
-            challenge_retry: None,
+            session: None,
             clock_requests: ClockRequests::default(),
-            has_new_bundle: false,
-            membership: None,
-            was_confirmed: false,
+            early_proof: None,
+            lacks_proof: false,
+            reader: None,
             initial_gaps: if is_successor { GapCounter::from_start() } else { GapCounter::default() },
             has_ended: false,
             has_final_gap: false,
-            slice_deadline: None,
             backlog: Backlog::default(),
         }
     }
@@ -142,12 +96,48 @@ impl Subscription {
         std::mem::take(&mut self.backlog).discard(counters);
     }
 
+    /// Starts or ends the session with the embedded distributor.
+    pub fn set_embedded(&mut self, now: Instant, is_used: bool, context: &mut Context) {
+        if is_used {
+            self.session
+                .get_or_insert_with(|| Box::new(Session::new(self.header.clone(), None, Instant::ZERO, context)));
+        } else if let Some(mut session) = self.session.take() {
+            session.send_message(now, &ViewerMessage::Leave, context);
+        }
+    }
+
+    /// Returns the session with the embedded distributor, if that has admitted the viewer.
+    fn get_admitted_session(session: &mut Option<Box<Session>>) -> Option<&mut Session> {
+        session.as_deref_mut().filter(|session| session.get_cursor().is_some())
+    }
+
+    /// Returns the cursor of the embedded distributor's updates.
     pub fn get_cursor(&self) -> Option<KeyCursor> {
-        self.membership.as_ref().map(|membership| membership.path.cursor)
+        self.session.as_ref()?.get_cursor()
+    }
+
+    /// Returns the first generation that the viewer lacks, once it can read this incarnation.
+    pub fn get_next_generation(&self) -> Option<u64> {
+        self.reader.as_ref().map(|reader| reader.keys.next_generation)
+    }
+
+    /// Returns whether a key is missing for `bundle`, the newest one, once the viewer can read this incarnation.
+    pub fn lacks_key(&self, bundle: &Bundle<'_>) -> Option<bool> {
+        let next_generation = self.get_next_generation()?;
+        // With external distributors, a bundle's generation counts only the embedded one's updates.
+        Some(match self.header.get_distribution() {
+            Some(_) => self.get_key_wait_start().is_some(),
+            None => next_generation <= bundle.generation,
+        })
+    }
+
+    /// Returns since when a frame has waited for its key.
+    fn get_key_wait_start(&self) -> Option<Instant> {
+        self.backlog.get_first_arrival().filter(|_| self.get_anchor_deadline().is_none())
     }
 
     pub fn get_gap_counter(&mut self) -> &mut GapCounter {
-        self.membership.as_mut().map_or(&mut self.initial_gaps, |membership| &mut membership.opener.gaps)
+        self.reader.as_mut().map_or(&mut self.initial_gaps, |reader| &mut reader.keys.opener.gaps)
     }
 
     /// Reports the frames that an ended broadcast lacks, once none waits for a key.
@@ -162,63 +152,34 @@ impl Subscription {
     }
 
     pub fn has_accepted_frame(&self) -> bool {
-        self.membership.as_ref().is_some_and(|membership| membership.opener.has_accepted_frame())
+        self.reader.as_ref().is_some_and(|reader| reader.keys.opener.has_accepted_frame())
     }
 
     /// Returns whether the publisher reports a queue in which this viewer's hello may still be waiting.
     pub fn is_waiting_in_queue(&self, now: Instant) -> bool {
-        self.hello_schedule.as_ref().is_some_and(|schedule| schedule.is_waiting_in_queue(now))
+        self.session.as_ref().is_some_and(|session| session.is_waiting_in_queue(now))
     }
 
     pub fn lacks_answer(&self) -> bool {
-        self.membership.as_ref().is_some_and(|membership| membership.lacks_answer)
+        self.lacks_proof || self.session.as_ref().is_some_and(|session| session.lacks_answer())
     }
 
-    /// Processes `signal`, and returns the publisher's refusal if it is a final one.
+    /// Processes a `signal` of the embedded distributor, and returns the refusal if it is a final one.
     pub fn handle_signal(
         &mut self,
         now: Now,
         signal: PublisherSignal<'_>,
         context: &mut Context,
     ) -> Result<Option<Refusal>, SignalError> {
-        let refusal = match signal {
-            PublisherSignal::Reply { handshake, sealed } => {
-                self.handle_reply(now.instant, handshake, sealed, context)?
+        match self.session.as_mut().ok_or(SignalError::Unauthentic)?.handle_signal(now, signal, context)? {
+            Some(SessionEvent::Granted { grant, sent_at, .. }) => {
+                self.handle_grant(now.instant, grant, sent_at, context)
             }
-            PublisherSignal::Session(sealed) => self.handle_session_signal(now.instant, sealed, context)?,
-        };
-        let expiry = context.ticket.get_unverified().expiry.min(context.ticket.credential.get_unverified().expiry);
-        if refusal == Some(Refusal::Expired) && now.wall < expiry {
-            // One of the two wall clocks is wrong, and it may be corrected.
-            context.output.counters.increment("expiry_disputed");
-            self.hellos.clear();
-            self.hello_schedule = Some(HelloSchedule::after_refusal(now.instant));
-            self.challenge_retry = None;
-            return Ok(None);
-        }
-        Ok(refusal)
-    }
-
-    fn handle_session_signal(
-        &mut self,
-        now: Instant,
-        sealed: &[u8],
-        context: &mut Context,
-    ) -> Result<Option<Refusal>, SignalError> {
-        let membership = self.membership.as_mut().ok_or(SignalError::Unauthentic)?;
-        match membership.channel.open(sealed)? {
-            PublisherMessage::Response { nonce, timestamp_ms } => {
-                let sent_at = membership.admitted_at + Duration::from_millis(nonce);
-                membership.owes_challenge = false;
-                self.was_confirmed = true;
-                self.record_answer(now, sent_at, timestamp_ms, context);
+            Some(SessionEvent::Answered { sent_at, timestamp_ms }) => {
+                self.record_answer(now.instant, sent_at, timestamp_ms, context)
             }
-            PublisherMessage::Probe => {
-                membership.owes_challenge = true;
-                self.challenge_retry = Some(Retry::default());
-            }
-            PublisherMessage::Ping { nonce } => self.send_message(now, &ViewerMessage::Pong { nonce }, context),
-            PublisherMessage::Evicted(refusal) => return Ok(Some(refusal)),
+            Some(SessionEvent::Refused(refusal)) => return Ok(Some(refusal)),
+            None => {}
         }
         Ok(None)
     }
@@ -236,127 +197,135 @@ impl Subscription {
 
     /// Records that the publisher's clock read `timestamp_ms` no earlier than `sent_at`.
     fn record_answer(&mut self, now: Instant, sent_at: Instant, timestamp_ms: u64, context: &mut Context) {
-        let Some(membership) = &mut self.membership else { return };
-        membership.opener.record_answer(now, sent_at, timestamp_ms);
-        membership.anchor_deadline = None;
-        membership.hello_delay = Duration::ZERO;
-        membership.lacks_answer = false;
+        self.lacks_proof = false;
+        let Some(reader) = &mut self.reader else {
+            self.early_proof = Some((sent_at, timestamp_ms));
+            return self.clock_requests.stop_requests();
+        };
+        reader.keys.opener.record_answer(now, sent_at, timestamp_ms);
+        reader.anchor_deadline = None;
+        reader.request_delay = Duration::ZERO;
         // The answer to a request from before a suspension does not bound the timestamp of its end.
-        if !membership.opener.awaits_answer() {
+        let awaits_answer = reader.keys.opener.awaits_answer();
+        if !awaits_answer {
             self.clock_requests.stop_requests();
-            self.challenge_retry.take_if(|_| !membership.owes_challenge);
-            if let Some(retry) = &mut self.challenge_retry {
-                retry.extend_interval(QUEUED_CHALLENGE_TIMEOUT);
-            }
         }
+        self.session.iter_mut().for_each(|session| session.record_answer(awaits_answer));
         self.release_backlog(now, context);
     }
 
     fn release_backlog(&mut self, now: Instant, context: &mut Context) {
-        if let Some(keys) = self.membership.as_mut().and_then(Membership::get_keys) {
+        if let Some(keys) = self.reader.as_mut().and_then(Reader::get_keys) {
             self.backlog.release(now, keys, &mut context.output);
         }
         self.report_final_gap(context);
     }
 
-    fn handle_reply(
+    /// Returns an opener that is anchored at the publisher's `timestamp_ms`, the answer to a request of `sent_at`. An
+    /// earlier run may have accepted the frames below `first_timestamp_ms`, and those sealed before `earlier_run_end`.
+    fn create_keys(
         &mut self,
         now: Instant,
-        message: &[u8],
-        sealed: &[u8],
+        (sent_at, timestamp_ms): (Instant, u64),
+        first_timestamp_ms: u64,
+        earlier_run_end: Option<Instant>,
         context: &mut Context,
-    ) -> Result<Option<Refusal>, SignalError> {
-        let index = self.hellos.iter_mut().rposition(|hello| hello.handshake.read_message(message).is_ok());
-        let mut hello = self.hellos.remove(index.ok_or(SignalError::Unauthentic)?);
-        let secrets = hello.handshake.split();
-        let mut channel = SignalChannel::new(&secrets);
-        channel.log_keys(&self.auditor);
-        let Grant { cursor, timestamp_ms, first_timestamp_ms, epochs } = match channel.open::<Verdict>(sealed)? {
-            Ok(grant) => grant,
-            Err(refusal) => return Ok(Some(refusal)),
-        };
+    ) -> FrameKeys {
         let incarnation = self.header.incarnation;
-        let mut opener = self.membership.take().map(|membership| membership.opener).unwrap_or_else(|| {
-            let Range { start, end } = CHALLENGE_AGE_RANGE_MS;
-            let challenge_age = Duration::from_millis(start + context.entropy.generate_u64() % (end - start));
-            let anchor = Anchor::new(now, FRESHNESS_WINDOW, challenge_age, hello.first_sent_at, timestamp_ms);
-            let position = context.initial_position.filter(|position| position.incarnation == incarnation);
-            let last_counter = position.map(|position| position.counter);
-            let mut opener = FrameOpener::new(self.auditor.clone(), anchor, incarnation, last_counter);
-            opener.first_timestamp_ms = first_timestamp_ms;
-            if let Some(resumed_at) = context.resumed_at {
-                opener.record_suspension(resumed_at);
-            }
-            opener.gaps = std::mem::take(&mut self.initial_gaps);
-            let gap_origin = context.gap_origin.take_if(|position| position.incarnation == incarnation);
-            if gap_origin.is_some() || last_counter.is_some() || first_timestamp_ms > 0 {
-                opener.gaps.record_earlier_run(gap_origin.and_then(|position| position.frame_counts));
-            }
-            opener
-        });
-        opener.record_answer(now, hello.first_sent_at, timestamp_ms);
-        for (key_id, base_key) in epochs {
-            opener.insert_epoch(Epoch { key_id, base_key: BaseKey::new(&base_key) });
+        let Range { start, end } = CHALLENGE_AGE_RANGE_MS;
+        let challenge_age = Duration::from_millis(start + context.entropy.generate_u64() % (end - start));
+        let anchor = Anchor::new(now, FRESHNESS_WINDOW, challenge_age, sent_at, timestamp_ms);
+        let position = context.initial_position.filter(|position| position.incarnation == incarnation);
+        let last_counter = position.map(|position| position.counter);
+        let mut opener = FrameOpener::new(context.create_auditor(&self.header), anchor, incarnation, last_counter);
+        opener.first_timestamp_ms = first_timestamp_ms;
+        if let Some(end) = context.resumed_at.max(earlier_run_end) {
+            opener.record_suspension(end);
         }
-        context.output.push_event(ReceiverEvent::Admitted);
-        let path = KeyPath::new(cursor, derive_leaf_key(&secrets.sending), incarnation.signing_key, &self.auditor);
-        let hello_sent_at = hello.first_sent_at;
-        let hello_delay = now - hello_sent_at;
-        let anchor_deadline = (self.backlog.find_newest_keyframe())
-            .filter(|bundle| opener.has_doubtful_frame(now, bundle, hello_delay))
-            .map(|_| now + ANCHOR_TIMEOUT);
-        self.hello_schedule = None;
-        self.membership = Some(Membership {
-            channel,
-            path,
-            opener,
-            admitted_at: now,
-            challenged_at: now,
-            hello_sent_at,
-            anchor_deadline,
-            hello_delay,
-            lacks_answer: false,
-            owes_challenge: true,
-        });
-        self.hellos = Vec::new();
-        self.slice_deadline = None;
-        self.challenge_retry = Some(Retry::default());
-        self.release_backlog(now, context);
-        Ok(None)
+        opener.gaps = std::mem::take(&mut self.initial_gaps);
+        let gap_origin = context.gap_origin.take_if(|position| position.incarnation == incarnation);
+        if gap_origin.is_some() || last_counter.is_some() || first_timestamp_ms > 0 || earlier_run_end.is_some() {
+            opener.gaps.record_earlier_run(gap_origin.and_then(|position| position.frame_counts));
+        }
+        FrameKeys::new(opener)
     }
 
+    /// Reads with `keys` from now on. The publisher has answered a request of `sent_at` with `timestamp_ms`.
+    fn start_reader(
+        &mut self,
+        now: Instant,
+        mut keys: FrameKeys,
+        (sent_at, timestamp_ms): (Instant, u64),
+        context: &mut Context,
+    ) {
+        keys.opener.record_answer(now, sent_at, timestamp_ms);
+        let request_delay = now - sent_at;
+        let anchor_deadline = (self.backlog.find_newest_keyframe())
+            .filter(|bundle| keys.opener.has_doubtful_frame(now, bundle, request_delay))
+            .map(|_| now + ANCHOR_TIMEOUT);
+        self.reader = Some(Reader { keys, challenged_at: now, anchor_deadline, request_delay });
+        self.lacks_proof = false;
+        context.output.push_event(ReceiverEvent::Admitted);
+    }
+
+    fn handle_grant(&mut self, now: Instant, grant: Grant, sent_at: Instant, context: &mut Context) {
+        let answer = (sent_at, grant.timestamp_ms);
+        let mut keys = (self.reader.take().map(|reader| reader.keys))
+            .unwrap_or_else(|| self.create_keys(now, answer, grant.first_timestamp_ms, None, context));
+        grant.keys.list_epochs().into_iter().for_each(|epoch| keys.insert_epoch(epoch));
+        if self.header.get_distribution().is_none() {
+            keys.next_generation = grant.cursor.next_generation;
+        }
+        self.start_reader(now, keys, answer, context);
+        self.release_backlog(now, context);
+    }
+
+    /// Turns this incarnation's shares in `sources` into keys, once the publisher has proved its clock.
+    pub fn take_shares(&mut self, now: Instant, sources: &mut KeySources, context: &mut Context) {
+        let mut has_new_key = false;
+        while (self.reader.is_some() || self.early_proof.is_some())
+            && let Some((label, share)) = sources.take_share(self.header.incarnation.number)
+        {
+            if let Some(answer) = self.early_proof.take().filter(|_| self.reader.is_none()) {
+                let earlier_run_end = context.earlier_run_end.filter(|_| context.get_earlier_run(now).needs_bound());
+                let keys = self.create_keys(now, answer, 0, earlier_run_end, context);
+                self.start_reader(now, keys, answer, context);
+            }
+            if let (Some(reader), Some(channel_secret)) = (&mut self.reader, &context.channel_secret) {
+                let secret = derive_generation_secret(&share, channel_secret, &self.header.channel, label);
+                reader.keys.insert_epoch(Epoch::from_generation(label.generation, &*secret));
+                reader.keys.has_shares = true;
+                has_new_key = true;
+            }
+        }
+        if has_new_key {
+            self.release_backlog(now, context);
+        }
+        if let Some(generation) = self.reader.as_mut().and_then(|reader| reader.keys.wrong_generation.take()) {
+            sources.handle_wrong_share(now, generation, context);
+        }
+    }
+
+    /// Applies a `slice` of the embedded distributor.
     pub fn handle_slice(
         &mut self,
         now: Instant,
         slice: &KeySlice<'_>,
         context: &mut Context,
     ) -> Result<(), SliceError> {
-        let Some(Membership { path, opener, .. }) = &mut self.membership else { return Ok(()) };
-        let previous_cursor = path.cursor;
-        let result = path.handle_slice(slice, context.signature_cache.as_deref(), opener);
-        let has_gap = path.has_gap();
-        if path.cursor != previous_cursor {
-            self.slice_deadline = None;
+        let (Some(session), Some(reader)) = (&mut self.session, &mut self.reader) else { return Ok(()) };
+        let (previous_cursor, has_labels) = (session.get_cursor(), self.header.get_distribution().is_some());
+        let result = session.handle_slice(now, slice, context, |unwrapped| {
+            let generation =
+                if has_labels { unwrapped.label.map(|it| it.generation) } else { Some(unwrapped.generation) };
+            if let Some(generation) = generation {
+                reader.keys.insert_epoch(Epoch::from_generation(generation, &*unwrapped.secret));
+            }
+        });
+        if session.get_cursor() != previous_cursor {
             self.release_backlog(now, context);
         }
-        if result.is_err() || has_gap {
-            self.slice_deadline.get_or_insert(now + SLICE_TIMEOUT);
-        }
         result
-    }
-
-    /// Returns whether this incarnation signed `bundle`, whose encoding is `bytes`.
-    pub fn verify_bundle(&self, bundle: &Bundle<'_>, bytes: &[u8], context: &Context) -> bool {
-        let (stream, key) = (self.header.channel, self.header.incarnation.signing_key);
-        let Some(signature) = bundle.signature else { return false };
-        let verify_once = |kind, bytes: &[u8], verify: &dyn Fn() -> bool| {
-            let cache = context.signature_cache.as_deref();
-            cache.map_or_else(verify, |cache| cache.verify((kind, stream, key), signature, bytes, verify))
-        };
-        // Relays merge the bundles before a signature differently for each viewer, but all have the same digest.
-        let verify_digest =
-            |signed: UnverifiedSignature| verify_once("digest", &signed.digest, &|| signed.verify(&key));
-        verify_once("bundle", bytes, &|| bundle.prepare_verification(&stream).is_some_and(verify_digest))
     }
 
     /// Releases the frames of the authentic `bundle`, or keeps it until their keys arrive.
@@ -373,36 +342,35 @@ impl Subscription {
         self.clock_requests.record_bundle();
         self.get_gap_counter().record_bundle(now, bundle, context.is_video_declined);
         // The end of a broadcast is true at any age.
-        if let (Some(heartbeat), Some(membership)) = (bundle.heartbeat, &mut self.membership)
+        let mut session = Self::get_admitted_session(&mut self.session);
+        if let (Some(heartbeat), Some(Reader { keys, .. })) = (bundle.heartbeat, &mut self.reader)
             && !heartbeat.has_ended
-            && !membership.opener.anchor.check_freshness(now, heartbeat.timestamp_ms)
+            && !keys.opener.anchor.check_freshness(now, heartbeat.timestamp_ms)
         {
             // A challenge is answered sooner than requests that the publisher ignores.
-            if !self.clock_requests.has_proof() && membership.opener.anchor.try_challenge(now) {
-                self.challenge_retry.get_or_insert_default();
+            if let Some(session) = session.filter(|_| !self.clock_requests.has_proof())
+                && keys.opener.anchor.try_challenge(now)
+            {
+                session.request_challenge();
             }
             return Err(BundleError::Stale);
         }
-        self.has_new_bundle = true;
-        if let (Some(heartbeat), Some(schedule)) = (bundle.heartbeat, &mut self.hello_schedule) {
-            schedule.handle_admission_delay(now, Duration::from_millis(heartbeat.admission_delay_ms.into()));
-        }
         // Of the frames from before its start, a joiner needs only a keyframe.
-        if let Some(membership) = &mut self.membership
-            && (membership.opener.has_accepted_frame() || bundle.has_keyframe())
-            && membership.opener.has_doubtful_frame(now, bundle, membership.hello_delay)
-            && (self.challenge_retry.is_some()
+        if let Some(reader) = &mut self.reader
+            && (reader.keys.opener.has_accepted_frame() || bundle.has_keyframe())
+            && reader.keys.opener.has_doubtful_frame(now, bundle, reader.request_delay)
+            && (session.as_ref().is_some_and(|session| session.is_challenging())
                 || self.clock_requests.get_deadline().is_some()
-                || membership.opener.anchor.try_challenge(now))
+                || reader.keys.opener.anchor.try_challenge(now))
         {
-            membership.anchor_deadline.get_or_insert(now + ANCHOR_TIMEOUT);
-            if self.clock_requests.has_proof() {
-                self.clock_requests.start_requests();
-            } else {
-                self.challenge_retry.get_or_insert_default();
+            reader.anchor_deadline.get_or_insert(now + ANCHOR_TIMEOUT);
+            match session.take_if(|_| !self.clock_requests.has_proof()) {
+                Some(session) => session.request_challenge(),
+                None => self.clock_requests.start_requests(),
             }
         }
-        let keys = self.membership.as_mut().and_then(Membership::get_keys);
+        self.session.iter_mut().for_each(|session| session.record_bundle(now, bundle));
+        let keys = self.reader.as_mut().and_then(Reader::get_keys);
         match keys {
             Some(keys) if self.backlog.get_first_arrival().is_none() => {
                 match release_frames(now, bundle, 0, keys, &mut context.output) {
@@ -426,134 +394,86 @@ impl Subscription {
     }
 
     fn get_anchor_deadline(&self) -> Option<Instant> {
-        self.membership.as_ref()?.anchor_deadline
+        self.reader.as_ref()?.anchor_deadline
     }
 
     /// Makes the pending request due, or else a challenge, which gives the publisher the new return route.
     /// A publisher that sends proofs has no room for the challenges of a failed relay's audience.
     pub fn handle_path_change(&mut self) {
-        match &mut self.hello_schedule {
-            Some(schedule) => *schedule = HelloSchedule::default(),
-            None if self.clock_requests.has_proof() && self.challenge_retry.is_none() => {}
-            None => self.challenge_retry = Some(Retry::default()),
+        let Some(session) = &mut self.session else { return self.clock_requests.restart_requests() };
+        if !session.restart_hello() && (session.is_challenging() || !self.clock_requests.has_proof()) {
+            session.restart_challenge();
         }
     }
 
     pub fn record_suspension(&mut self, resumed_at: Instant) {
-        if let Some(membership) = &mut self.membership {
-            membership.opener.record_suspension(resumed_at);
-            self.challenge_retry = Some(Retry::default());
-        }
-    }
-
-    pub fn send_message(&mut self, now: Instant, message: &ViewerMessage, context: &mut Context) {
-        if let Some(membership) = &mut self.membership {
-            let elapsed_ms = (now - membership.hello_sent_at).as_millis() as u64;
-            let sealed = membership.channel.seal(elapsed_ms, message, &self.auditor);
-            let signal = ViewerSignal::Session { leaf: membership.path.cursor.leaf, sealed: &sealed };
-            context.output.push_signal(Route::default(), &signal);
-        }
-    }
-
-    fn send_hello(&mut self, now: Instant, context: &mut Context) {
-        if self.hellos.last().is_none_or(|hello| now - hello.first_sent_at >= HELLO_LIFETIME) {
-            let pattern = Pattern::IkInitiator { identity: &context.identity, responder: &self.header.exchange_key };
-            let issuer = Box::new(context.ticket.credential.clone());
-            let mut handshake = Handshake::new(pattern, &encode_prologue(&self.header, &issuer), &mut context.entropy);
-            context.attempt = context.attempt.saturating_add(1);
-            let request = JoinRequest {
-                attempt: context.attempt,
-                ticket: CompactTicket::new(&context.ticket.record),
-                device: context.device,
-                is_resuming: self.was_confirmed,
-                earlier_run: if self.membership.is_some() { EarlierRun::Absent } else { context.get_earlier_run(now) },
-            };
-            let Ok(message) = handshake.write_message(&codec::encode(&request)) else {
-                return context.output.counters.increment("header_exchange_key_invalid");
-            };
-            let signal =
-                ViewerSignal::Hello { incarnation: self.header.incarnation.number, issuer, handshake: &message };
-            let was_queued = self.hello_schedule.as_ref().is_some_and(HelloSchedule::was_queue_reported);
-            if self.hellos.len() >= if was_queued { MAX_QUEUED_HELLO_COUNT } else { MAX_HELLO_COUNT } {
-                self.hellos.remove(0);
+        if let Some(reader) = &mut self.reader {
+            reader.keys.opener.record_suspension(resumed_at);
+            match Self::get_admitted_session(&mut self.session) {
+                Some(session) => session.restart_challenge(),
+                None => {
+                    self.clock_requests.start_requests();
+                    self.clock_requests.restart_requests();
+                }
             }
-            self.hellos.push(PendingHello { handshake, signal: codec::encode(&signal).into(), first_sent_at: now });
-        }
-        if let Some(hello) = self.hellos.last() {
-            context.output.push_encoded_signal(Route::default(), hello.signal.clone());
         }
     }
 
-    /// Returns when missing keys or an unanswered challenge call for a new handshake.
-    fn get_rejoin_deadline(&self) -> Option<Instant> {
-        let membership = self.membership.as_ref().filter(|_| self.hello_schedule.is_none())?;
-        let first_arrival = self.backlog.get_first_arrival().filter(|_| membership.anchor_deadline.is_none());
-        find_earliest([
-            self.slice_deadline,
-            first_arrival.map(|arrival| arrival.max(membership.admitted_at) + KEY_TIMEOUT),
-            self.challenge_retry.filter(|retry| retry.send_count >= MAX_CHALLENGE_COUNT).map(|retry| retry.deadline),
-        ])
-    }
-
-    pub fn advance(&mut self, now: Instant, context: &mut Context) {
-        if let Some(membership) = &mut self.membership
-            && membership.anchor_deadline.take_if(|deadline| *deadline <= now).is_some()
+    /// Sends the requests that are due. `has_external_source` states that keys may come without a grant of the publisher.
+    pub fn advance(&mut self, now: Instant, has_external_source: bool, context: &mut Context) {
+        if let Some(reader) = &mut self.reader
+            && reader.anchor_deadline.take_if(|deadline| *deadline <= now).is_some()
         {
             self.release_backlog(now, context);
         }
         self.backlog.enforce_limits(now, &mut context.output.counters);
         self.report_final_gap(context);
-        if self.get_rejoin_deadline().is_some_and(|deadline| deadline <= now) {
-            context.output.counters.increment("handshake_repeated");
-            self.hello_schedule = Some(HelloSchedule::default());
-            let retry = self.challenge_retry.take();
-            let is_unanswered = retry.is_some_and(|retry| retry.send_count >= MAX_CHALLENGE_COUNT);
-            if let Some(membership) = &mut self.membership {
-                membership.lacks_answer = is_unanswered;
-                // The hello may wait in the publisher's queue, while the session still answers.
-                self.challenge_retry = retry.filter(|_| membership.opener.awaits_answer());
+        let key_wait_start = self.get_key_wait_start();
+        let awaits_answer = self.reader.as_ref().is_some_and(|reader| reader.keys.opener.awaits_answer());
+        if let Some(session) = &mut self.session {
+            session.check_membership(now, key_wait_start, awaits_answer, context);
+            session.send_due_hello(now, self.reader.is_some(), context);
+        }
+        let mut session = Self::get_admitted_session(&mut self.session);
+        let needs_proof = match &mut self.reader {
+            None => has_external_source && self.early_proof.is_none(),
+            Some(reader) => {
+                reader.keys.opener.anchor.poll_challenge(now)
+                    || now >= reader.challenged_at + MAX_CHALLENGE_INTERVAL
+                    || (session.is_none() && (awaits_answer || reader.anchor_deadline.is_some()))
             }
-        }
-        if self.hello_schedule.as_mut().is_some_and(|schedule| schedule.poll_send(now)) {
-            self.send_hello(now, context);
-        }
-        let Some(membership) = &mut self.membership else { return };
-        if membership.opener.anchor.poll_challenge(now) || now >= membership.challenged_at + MAX_CHALLENGE_INTERVAL {
+        };
+        if needs_proof {
             self.clock_requests.start_requests();
         }
         let query = self.clock_requests.poll_query(now);
-        if matches!(query, Some(ClockQuery::Challenge)) {
-            self.challenge_retry.get_or_insert_default();
+        match (&query, &mut session) {
+            (Some(ClockQuery::Challenge), Some(session)) => session.request_challenge(),
+            (Some(ClockQuery::Challenge), None) => {
+                self.lacks_proof = true;
+                self.clock_requests.start_requests();
+            }
+            _ => {}
         }
         // A challenge may lack its answer because challenges fill the publisher's link.
-        let repeats_challenge = self.challenge_retry.is_some_and(|retry| retry.send_count > 0 && retry.deadline <= now);
-        if matches!(query, Some(ClockQuery::Request)) || repeats_challenge {
-            membership.challenged_at = now;
+        let repeats_challenge = session.as_ref().is_some_and(|session| session.repeats_challenge(now));
+        let sends_request = matches!(query, Some(ClockQuery::Request)) || repeats_challenge;
+        if sends_request {
             context.clock_request = Some(self.clock_requests.create_nonce(now, &mut context.entropy));
         }
-        if let Some(retry) = &mut self.challenge_retry
-            && retry.poll_send(now)
-        {
-            // While the stream is interrupted, a missing answer says nothing about the session.
-            if !std::mem::take(&mut self.has_new_bundle) {
-                retry.send_count = retry.send_count.min(CONSTANT_RETRY_COUNT);
-            }
-            membership.challenged_at = now;
-            let nonce = (now - membership.admitted_at).as_millis() as u64;
-            self.send_message(now, &ViewerMessage::Challenge { nonce }, context);
+        let sends_challenge = session.is_some_and(|session| session.send_due_challenge(now, context));
+        if let Some(reader) = self.reader.as_mut().filter(|_| sends_request || sends_challenge) {
+            reader.challenged_at = now;
         }
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        let hello_deadline = self.hello_schedule.as_ref().map(HelloSchedule::get_deadline);
-        let challenge_deadline = self.challenge_retry.map(|retry| retry.deadline);
-        let next_challenge = self.membership.as_ref().and_then(|member| member.opener.anchor.get_challenge_deadline());
         find_earliest([
-            hello_deadline,
-            challenge_deadline,
-            next_challenge,
+            self.session.as_ref().and_then(|session| session.poll_timeout(self.get_key_wait_start())),
+            self.reader.as_ref().and_then(|reader| reader.keys.opener.anchor.get_challenge_deadline()),
             self.get_anchor_deadline(),
-            self.get_rejoin_deadline(),
+            // With a session, the retries of challenges suffice.
+            self.clock_requests.get_deadline().filter(|_| self.get_cursor().is_none()),
         ])
     }
 }

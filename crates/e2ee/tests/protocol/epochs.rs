@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use blindrelay_e2ee::{Announcement, BundleError, Frame, SealError, SliceError};
+use blindrelay_e2ee::{Announcement, BundleError, Frame, SealError, SliceError, StreamOrigin};
 use blindrelay_proto::bundle::MAX_FRAME_LENGTH;
 use blindrelay_proto::{Bundle, Track};
 use bytes::Bytes;

@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use blindrelay_e2ee::audit::{self, BaseKey, Epoch, Scope, SecretName};
 use blindrelay_e2ee::{
-    BroadcastReceiver, BroadcastSender, Frame, Gap, Position, ReceivedFrame, ReceiverEvent, Refusal,
+    BroadcastReceiver, BroadcastSender, Frame, Gap, Position, ReceivedFrame, ReceiverEvent, Refusal, StreamOrigin,
 };
 use blindrelay_proto::clock_proof::{ClockNonce, NonceTree};
+use blindrelay_proto::distribution::Clearance;
 use blindrelay_proto::{
     Bundle, Delegated, Entropy, Identity, KeyUpdate, Manifest, Now, Route, Serial, Signed, StreamHeader, Ticket, Track,
     VerifyingKey,
@@ -264,7 +265,7 @@ impl Broadcast {
             self.sender.handle_update_stored(now, self.updates.len() as u64);
         }
         while self.sends_replies
-            && let Some((route, reply)) = self.sender.poll_reply(now, |_, _| true)
+            && let Some((route, reply)) = self.sender.poll_reply(now, |_| Clearance::Exclusive)
         {
             self.send_signal(route.0[0] as usize, false, reply);
         }
@@ -359,7 +360,7 @@ impl Broadcast {
             match name {
                 SecretName::Tree { node, .. } => tree_keys.entry(node).or_default().push(secret.try_into().unwrap()),
                 SecretName::Epoch(key_id) => epochs.push(Epoch { key_id, base_key: BaseKey::new(&secret) }),
-                SecretName::Session | SecretName::Frame(_) => {}
+                SecretName::Session | SecretName::Channel | SecretName::Share(_) | SecretName::Frame(_) => {}
             }
         }
         for (update, wrap) in self.updates.iter().flat_map(|update| update.wraps().map(move |wrap| (update, wrap))) {

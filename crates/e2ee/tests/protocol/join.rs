@@ -1,6 +1,7 @@
 //! Admission, and what a joiner can read.
 
-use blindrelay_e2ee::{OutgoingFrame, Refusal, SenderEvent, split_hello};
+use blindrelay_e2ee::{OutgoingFrame, Refusal, SenderEvent, StreamOrigin, split_hello};
+use blindrelay_proto::distribution::Clearance;
 use blindrelay_proto::{Entropy, Identity, Role, Route, Signer, StreamId, Track, UnixTime};
 
 use crate::harness::{Broadcast, create_frame, get_send_time_ms};
@@ -105,8 +106,8 @@ fn duplicate_first_messages_run_one_job_and_get_the_same_reply() {
     let job = sender.distributor.poll_job(&broadcast.organization.trust).unwrap();
     sender.distributor.handle_signal(now, Route(vec![2]), &hello);
     sender.distributor.handle_job_result(std::thread::spawn(|| job.run()).join().unwrap());
-    assert_eq!(sender.poll_reply(now, |_, _| false), None);
-    let (route, reply) = sender.poll_reply(now, |_, _| true).unwrap();
+    assert_eq!(sender.poll_reply(now, |_| Clearance::Pending), None);
+    let (route, reply) = sender.poll_reply(now, |_| Clearance::Exclusive).unwrap();
     assert_eq!(route, Route(vec![2]));
     sender.distributor.handle_signal(now, Route(vec![3]), &hello);
     assert_eq!(sender.distributor.poll_signal(), Some((Route(vec![3]), reply)));

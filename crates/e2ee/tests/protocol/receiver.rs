@@ -1,8 +1,9 @@
 //! What a viewer accepts from a faulty or hostile relay.
 
 use blindrelay_e2ee::audit;
-use blindrelay_e2ee::{BundleError, OutgoingFrame};
+use blindrelay_e2ee::{BundleError, OutgoingFrame, StreamOrigin};
 use blindrelay_proto::bundle::{LayerSet, SealedFrame};
+use blindrelay_proto::distribution::Clearance;
 use blindrelay_proto::{Bundle, Route, Track};
 use bytes::Bytes;
 
@@ -46,7 +47,7 @@ fn reply_and_frames_delayed_by_the_same_time_are_stale() {
         sender.distributor.handle_signal(now, Route(vec![0]), &broadcast.viewer_signals[0]);
         let result = sender.distributor.poll_job(&broadcast.organization.trust).unwrap().run();
         sender.distributor.handle_job_result(result);
-        let (_, reply) = sender.poll_reply(now, |_, _| true).unwrap();
+        let (_, reply) = sender.poll_reply(now, |_| Clearance::Exclusive).unwrap();
         let first_bundle_index = broadcast.bundles.len();
         broadcast.run(delay_ms);
         let (now, viewer) = (broadcast.now(), &mut broadcast.viewers[index]);

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use blindrelay_e2ee::{Frame, audit};
+use blindrelay_e2ee::{Frame, StreamOrigin, audit};
 use blindrelay_proto::{Bundle, Track};
 use bytes::Bytes;
 

@@ -41,6 +41,8 @@ pub struct Heartbeat {
     pub has_ended: bool,
     /// How long the oldest unanswered hellos have waited, or 0 without a queue.
     pub admission_delay_ms: u32,
+    /// Bit `i` says that the header's distributor `i` has not stored the recent generations.
+    pub silent_distributors: u16,
 }
 
 /// A decoded bundle that borrows its ciphertexts. A call's bundles have no layers and no signature.

@@ -48,6 +48,11 @@ impl Audience {
         self.viewer_ids.insert(link, viewer_id);
     }
 
+    /// Adds a viewer whose link another stream has admitted. Returns whether it is new.
+    pub fn add_follower(&mut self, link: LinkId) -> bool {
+        !self.contains(link) && self.viewers.insert(link, None).is_none()
+    }
+
     pub fn remove_viewer(&mut self, link: LinkId) {
         self.viewer_ids.remove(&link);
         if let Some(Some(cursor)) = self.viewers.remove(&link) {
@@ -80,6 +85,13 @@ impl Audience {
         self.leaves.insert((new_cursor.leaf, link));
         if let Some(content) = content {
             send_slices(content, link, cursor, &mut self.leaves, |message| endpoint.send(link, &message));
+        }
+    }
+
+    /// Adds the slices that each viewer of a key stream lacks to the next batch of its media stream.
+    pub fn attach_all_slices(&mut self, endpoint: &mut Endpoint, content: &mut Content) {
+        for link in Vec::from_iter(self.viewers.keys().copied()) {
+            self.attach_slices(endpoint, content, link);
         }
     }
 

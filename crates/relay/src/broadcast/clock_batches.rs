@@ -17,9 +17,12 @@ use crate::signal::send_signal;
 const RELAY_INTERVAL: Duration = Duration::from_millis(100);
 /// The least interval between two requests to a publisher.
 const PUBLISHER_INTERVAL: Duration = Duration::from_millis(500);
+/// The same two for a publisher with external distributors, whose viewers play only after a proof.
+const JOIN_RELAY_INTERVAL: Duration = Duration::from_millis(20);
+const JOIN_PUBLISHER_INTERVAL: Duration = Duration::from_millis(40);
 /// The most nonces of another relay in one batch. A viewer has one. Newer nonces replace the oldest.
 const MAX_RELAY_NONCE_COUNT: usize = 8;
-/// A batch waits this long for its proof. With `RELAY_INTERVAL`, that bounds the number of batches.
+/// A batch waits this long for its proof. With the intervals, that bounds the number of batches.
 const BATCH_LIFETIME: Duration = Duration::from_secs(5);
 
 struct SentBatch {
@@ -87,7 +90,13 @@ impl Broadcast {
         let tree = NonceTree::new(nonces)?;
         send_signal(context, Flow::Control, next_hop, &Message::ClockRequest(tree.root()));
         let role = next_hop.and_then(|link| self.neighbors.get(&link)).map(|neighbor| neighbor.role);
-        let interval = if role == Some(PeerRole::Publisher) { PUBLISHER_INTERVAL } else { RELAY_INTERVAL };
+        let distribution = self.content.as_ref().and_then(|content| content.header.get_unverified().get_distribution());
+        let interval = match (distribution, role) {
+            (None, Some(PeerRole::Publisher)) => PUBLISHER_INTERVAL,
+            (None, _) => RELAY_INTERVAL,
+            (Some(_), Some(PeerRole::Publisher)) => JOIN_PUBLISHER_INTERVAL,
+            (Some(_), _) => JOIN_RELAY_INTERVAL,
+        };
         self.clock_batches.next_send_time = now + interval;
         self.clock_batches.sent_batches.push_back(SentBatch { tree, links, sent_at: now });
         None

@@ -178,6 +178,12 @@ impl JoinQueue {
         !self.turns.is_empty() || !self.unanswered.is_empty()
     }
 
+    /// Iterates over the viewers whose hello is queued here, or was forwarded and has no reply.
+    pub fn iterate_waiting_viewers(&self) -> impl Iterator<Item = LinkId> {
+        let forwarded = self.unanswered.keys().filter(|link| !self.viewer_joins.contains_key(link));
+        self.viewer_joins.keys().chain(forwarded).copied()
+    }
+
     /// Queues the unanswered hellos again, because the hop that has them may have failed.
     fn repeat_unanswered(&mut self, now: Instant) {
         for (link, join) in std::mem::take(&mut self.unanswered) {

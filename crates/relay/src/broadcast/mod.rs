@@ -7,6 +7,7 @@ mod audience;
 mod bundle_interval;
 mod clock_batches;
 mod content;
+mod followers;
 mod joins;
 mod neighbor;
 mod rollback;
@@ -17,7 +18,7 @@ use std::time::Duration;
 
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::timeouts::RELAY_STALL_TIMEOUT;
-use blindrelay_proto::{Contact, Delegated, Incarnation, Instant, StreamHeader, StreamId};
+use blindrelay_proto::{Contact, Delegated, DistributorId, Incarnation, Instant, StreamHeader, StreamId};
 use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::{Admission, Message, RelayStatus, Start, Supply, get_home_steering};
 use blindrelay_session::viewer_sample::ViewerId;
@@ -45,6 +46,8 @@ const ENDED_LINGER_DURATION: Duration = Duration::from_secs(600);
 
 pub struct Broadcast {
     stream: StreamId,
+    /// Whose key stream this is, once a viewer has asked for it as one.
+    distributor: Option<DistributorId>,
     parents: RelaySelector,
     neighbors: BTreeMap<LinkId, Neighbor>,
     audience: Audience,
@@ -78,6 +81,7 @@ impl Broadcast {
         parents.set_stream(stream);
         Self {
             stream,
+            distributor: None,
             parents,
             neighbors: BTreeMap::new(),
             audience: Audience::default(),
@@ -422,6 +426,9 @@ impl Broadcast {
             if is_forwarded || *link == origin {
                 neighbor.next_generation = neighbor.next_generation.max(update.generation().saturating_add(1));
             }
+        }
+        if is_new && self.distributor.is_some() {
+            self.audience.attach_all_slices(context.endpoint, content);
         }
     }
 

@@ -72,6 +72,9 @@ impl Broadcast {
         }
         self.source = Some(link);
         self.last_progress = now;
+        if bundle.heartbeat.is_some_and(|heartbeat| heartbeat.admission_delay_ms > 0) {
+            self.report_admission_delay(context, bytes);
+        }
         if self.neighbors.get(&link).is_some_and(Neighbor::is_standby_publisher) && now >= self.next_parent_check {
             self.next_parent_check = now + HEARTBEAT_INTERVAL;
             // The ingest relay may be cut off from the other relays too.
@@ -123,8 +126,10 @@ impl Broadcast {
     pub(super) fn report_source_fault(&mut self, context: &mut Context<'_>) -> Option<Instant> {
         let fault_time = self.last_delivery + RELAY_STALL_TIMEOUT;
         let has_fault = context.now.instant >= fault_time;
-        if has_fault && !self.is_fault_reported {
-            self.audience.send_to_all(context.endpoint, &Message::SourceLost);
+        if has_fault != self.is_fault_reported
+            && let Some(message) = self.describe_source(has_fault)
+        {
+            self.audience.send_to_all(context.endpoint, &message);
         }
         self.is_fault_reported = has_fault;
         self.is_stalled = context.now.instant >= self.last_progress + RELAY_STALL_TIMEOUT;

@@ -5,13 +5,11 @@ use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::{Hello, Message, Refusal};
 use blindrelay_transport::{Flow, LinkId, RateLimit};
 
-use super::{Peer, RelayNode, Service, Stream, StreamKey};
+use super::{MAX_STREAM_COUNT, Peer, RelayNode, Service, Stream, StreamKey};
 use crate::admission::{Grant, PeerRole};
 use crate::broadcast::Broadcast;
 use crate::line::Line;
 
-/// The streams of one worker.
-const MAX_STREAM_COUNT: usize = 16_384;
 /// Links of one ticket or pass.
 const MAX_LINK_COUNT_PER_KEY: usize = 16;
 
@@ -38,7 +36,7 @@ impl RelayNode {
         if role == PeerRole::Viewer && !is_resuming {
             self.endpoint.set_joining(now.instant, link);
         }
-        self.peers.insert(link, Peer { stream, grant, message_limit: RateLimit::default() });
+        self.peers.insert(link, Peer { stream, key_streams: Vec::new(), grant, message_limit: RateLimit::default() });
         *self.link_counts.entry((grant.key, stream)).or_default() += 1;
         if role == PeerRole::Viewer {
             self.viewer_count += 1;
@@ -81,17 +79,22 @@ impl RelayNode {
             return Err(Refusal::Full);
         }
 
-        let stream = self.streams.entry(id).or_insert_with(|| {
+        let stream = self.open_stream(now, id);
+        match &stream.service {
+            Service::Line(line) if is_client && line.is_full() => Err(Refusal::Full),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the stream `id`, whose service is created if necessary.
+    pub(super) fn open_stream(&mut self, now: Now, id: StreamKey) -> &mut Stream {
+        self.streams.entry(id).or_insert_with(|| {
             let service = match id {
                 StreamKey::Line(id) => Service::Line(Line::new(id)),
                 StreamKey::Broadcast(id) => Service::Broadcast(Box::new(Broadcast::new(now.instant, &self.config, id))),
             };
             Stream { service, timer: None, indexed_parents: Vec::new() }
-        });
-        match &stream.service {
-            Service::Line(line) if is_client && line.is_full() => Err(Refusal::Full),
-            _ => Ok(()),
-        }
+        })
     }
 
     pub(super) fn refuse_link(&mut self, link: LinkId, refusal: Refusal) {
@@ -122,10 +125,12 @@ impl RelayNode {
         if let Some(count) = self.link_counts.remove(&(peer.grant.key, peer.stream)).filter(|count| *count > 1) {
             self.link_counts.insert((peer.grant.key, peer.stream), count - 1);
         }
-        self.update_stream(now, peer.stream, |service, context| match service {
-            Service::Broadcast(broadcast) => broadcast.remove_peer(link),
-            Service::Line(line) => line.remove_peer(context, link),
-        });
+        for stream in peer.key_streams.into_iter().chain([peer.stream]) {
+            self.update_stream(now, stream, |service, context| match service {
+                Service::Broadcast(broadcast) => broadcast.remove_peer(link),
+                Service::Line(line) => line.remove_peer(context, link),
+            });
+        }
     }
 
     pub(super) fn remove_unauthorized_peers(&mut self, now: Now) {

@@ -5,7 +5,7 @@ use super::*;
 #[test]
 fn child_that_names_a_line_as_a_broadcast_does_not_exclude_the_reporter() {
     let mut network = Network::new();
-    let Signer { credential, identity } = network.issue_signer(Role::Reporter);
+    let Signer { credential, identity, .. } = network.issue_signer(Role::Reporter);
     let line = StreamId::for_line(&identity.public().signing);
     network.connect_hostile_relay(line);
     network.connect(line, Admission::Credential(credential), &identity);

@@ -150,11 +150,16 @@ impl Network {
 
     /// Returns the link of a publisher that has announced its incarnation, and the incarnation's keys.
     fn connect_publisher(&mut self) -> (LinkId, Identity, Incarnation) {
-        let Signer { credential, identity } = self.issue_signer(Role::Publisher(CHANNEL));
+        let Signer { credential, identity, .. } = self.issue_signer(Role::Publisher(CHANNEL));
         let link = self.connect(CHANNEL, Admission::Credential(credential.clone()), &identity);
         let incarnation = Incarnation { number: 1, signing_key: identity.public().signing };
-        let header = StreamHeader { channel: CHANNEL, incarnation, exchange_key: identity.public().exchange };
-        let header = Signer { credential, identity: identity.clone() }.sign(header);
+        let header = StreamHeader {
+            channel: CHANNEL,
+            incarnation,
+            exchange_key: identity.public().exchange,
+            kind: blindrelay_proto::StreamKind::Media,
+        };
+        let header = Signer { credential, identity: identity.clone(), channel_secret: None }.sign(header);
         self.send_message(link, &Message::Announce(Box::new(header)));
         (link, identity, incarnation)
     }
@@ -184,6 +189,7 @@ impl Network {
 
     fn send_key_update(&mut self, link: LinkId, identity: &Identity, generation: u64) {
         let body = UpdateBody {
+            label: None,
             generation,
             height: 1,
             commitment: identity.sign("commitment", &[]),

@@ -1,6 +1,7 @@
 //! The subscribers that a publisher has asked about, and whose revocations it therefore needs.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use blindrelay_proto::{Serial, SubscriberId};
 
@@ -54,10 +55,15 @@ impl LookupLog {
         }
     }
 
-    /// Returns the lookups from the number `start` on, with up to `max_count` prefixes.
-    pub fn read_lookups(&self, start: u64, max_count: usize) -> Lookups {
-        let mut remaining = self.prefixes.range(start..);
+    /// Leaves the numbers below `next_number` to claims.
+    pub fn skip_numbers(&mut self, next_number: u64) {
+        self.next_number = next_number;
+    }
+
+    /// Returns the lookups with the first of `numbers`, with up to `max_count` prefixes.
+    pub fn read_lookups(&self, numbers: Range<u64>, max_count: usize) -> Lookups {
+        let mut remaining = self.prefixes.range(numbers.clone());
         let prefixes = remaining.by_ref().take(max_count).map(|(_, prefix)| *prefix).collect();
-        Lookups { start, end: remaining.next().map_or(self.next_number, |(number, _)| *number), prefixes }
+        Lookups { start: numbers.start, end: remaining.next().map_or(numbers.end, |(number, _)| *number), prefixes }
     }
 }

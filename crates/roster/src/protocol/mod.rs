@@ -3,6 +3,7 @@
 //! They name nodes by slot. They assume that a request and its reply are either both delivered, or that the owner
 //! reports a new connection to the node. Only probe datagrams may be lost silently.
 
+mod claims;
 pub mod coordinator;
 pub mod listing;
 mod lookups;

@@ -7,11 +7,15 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use blindrelay_proto::distribution::{Applicant, ClaimKey, Clearance};
 use blindrelay_proto::{Instant, Serial, SubscriberId};
 
+use super::claims::{ClaimLog, extend_digest};
 use super::lookups::LookupLog;
-use super::quorum::find_majority_value;
-use crate::message::{Coverage, FeedId, FeedPage, FeedRequest, Lookups, Revocation};
+use super::quorum::{find_majority_value, get_majority};
+use crate::message::{
+    ChainState, ClaimRequest, Coverage, FeedId, FeedPage, FeedRequest, Lookups, ProbeReply, Revocation,
+};
 
 /// The number of most recent probes whose replies can still complete.
 const PROBE_HISTORY_LENGTH: usize = 64;
@@ -38,6 +42,10 @@ struct Feed {
     received_count: u64,
     /// The highest coverage that the node has reported.
     reported_coverage: Coverage,
+    /// The chain state that the node has reported with `reported_coverage`.
+    chain_state: Option<ChainState>,
+    /// Whether a feed with claims needs no prefixes.
+    covers_all: bool,
     /// The snapshots that extend beyond `received_count`.
     incomplete: VecDeque<Snapshot>,
     /// The maxima over the completed snapshots. A feed only grows, so both hold for the one that was answered last.
@@ -51,6 +59,8 @@ impl Feed {
             id,
             received_count: 0,
             reported_coverage: Coverage::Lookups(0),
+            chain_state: None,
+            covers_all: false,
             incomplete: VecDeque::new(),
             completed_time: None,
             completed_coverage: Coverage::Lookups(0),
@@ -79,11 +89,13 @@ struct Source {
 pub struct ViewTracker {
     watcher: u64,
     sources: Vec<Source>,
-    /// The nonce of the newest probe.
-    nonce: u64,
-    /// Element `i` is the send time of the probe with nonce `nonce - i`.
-    send_times: VecDeque<Instant>,
+    /// The next probe's nonce is the successor of this value.
+    nonce_chain: u64,
+    /// The nonce and the send time of each recent probe, newest first.
+    probes: VecDeque<(u64, Instant)>,
     lookups: LookupLog,
+    /// Present if other key distributors may serve the channel.
+    claims: Option<ClaimLog>,
     /// The lookups with lower numbers are ready: every view time covers their subscribers.
     ready_count: u64,
     /// Whether a lookup that was not ready at once has become ready since the last event about that.
@@ -107,8 +119,9 @@ impl ViewTracker {
         Self {
             watcher,
             sources: vec![Source::default(); node_count],
-            nonce: watcher,
-            send_times: VecDeque::new(),
+            nonce_chain: watcher,
+            probes: VecDeque::new(),
+            claims: None,
             lookups: LookupLog::default(),
             ready_count: 0,
             has_completed_lookups: false,
@@ -118,7 +131,29 @@ impl ViewTracker {
     }
 
     pub fn nonce(&self) -> u64 {
-        self.nonce
+        self.probes.front().map_or(self.nonce_chain, |(nonce, _)| *nonce)
+    }
+
+    /// Makes the nonces of all later probes depend on `binding`.
+    pub fn bind_nonces(&mut self, binding: &[u8]) {
+        self.nonce_chain = extend_digest(self.nonce_chain, binding);
+    }
+
+    /// Makes [`check_applicant`](Self::check_applicant) claim each hello. Call it before the first lookup.
+    pub fn enable_claims(&mut self, key: ClaimKey) {
+        if self.claims.is_none() {
+            self.claims = Some(ClaimLog::new(key, self.lookups.next_number()));
+            self.replace_feeds();
+        }
+    }
+
+    /// Takes another watcher ID. Nodes keep the current feeds as those of another watcher.
+    fn replace_feeds(&mut self) {
+        let digest = self.claims.as_ref().map_or(0, |claims| claims.get_state().digest);
+        self.watcher = extend_digest(self.watcher, [digest, self.nonce_chain].map(u64::to_be_bytes).as_flattened());
+        for source in &mut self.sources {
+            source.rejected_feed = source.feed.take().map(|feed| feed.id);
+        }
     }
 
     pub fn view_time(&self) -> Option<Instant> {
@@ -127,6 +162,7 @@ impl ViewTracker {
 
     /// Starts over with the `node_count` nodes of another membership. A node that stays continues its feed.
     pub fn reset_sources(&mut self, node_count: usize) {
+        self.claims.iter_mut().for_each(ClaimLog::clear_reports);
         self.sources.resize(node_count, Source::default());
         for source in &mut self.sources {
             source.is_fetching = false;
@@ -137,15 +173,14 @@ impl ViewTracker {
 
     /// Draws a new nonce. Requests that carry it must be sent at or after `now`.
     pub fn start_probe(&mut self, now: Instant) {
-        self.nonce = self.nonce.wrapping_add(1);
-        self.send_times.push_front(now);
-        self.send_times.truncate(PROBE_HISTORY_LENGTH);
+        self.nonce_chain = self.nonce_chain.wrapping_add(1);
+        self.probes.push_front((self.nonce_chain, now));
+        self.probes.truncate(PROBE_HISTORY_LENGTH);
     }
 
     /// Returns the time at or after which the probe with `nonce` was sent, if that probe is recent.
     pub fn get_send_time(&self, nonce: u64) -> Option<Instant> {
-        let age = usize::try_from(self.nonce.wrapping_sub(nonce)).ok()?;
-        self.send_times.get(age).copied()
+        self.probes.iter().find(|(probe_nonce, _)| *probe_nonce == nonce).map(|(_, send_time)| *send_time)
     }
 
     /// Tracks `subscriber` until `serial` is revoked, and returns whether the view times cover it yet.
@@ -156,13 +191,59 @@ impl ViewTracker {
         number < self.ready_count
     }
 
+    /// Like [`check_subscriber`](Self::check_subscriber), and claims the hello if claims are enabled.
+    pub fn check_applicant(&mut self, applicant: &Applicant) -> Clearance {
+        let next_number = self.lookups.next_number();
+        let is_covered = self.check_subscriber(applicant.subscriber, applicant.serial);
+        let Some(claims) = &mut self.claims else {
+            return if is_covered { Clearance::Exclusive } else { Clearance::Pending };
+        };
+        if self.lookups.next_number() > next_number {
+            claims.record_lookup(&applicant.subscriber);
+        }
+        let number = claims.insert_claim(applicant);
+        self.lookups.skip_numbers(claims.get_state().length);
+        if !is_covered || number >= self.ready_count {
+            Clearance::Pending
+        } else if claims.count_exclusive_reports(number) >= get_majority(self.sources.len()) {
+            Clearance::Exclusive
+        } else {
+            Clearance::Shared
+        }
+    }
+
+    /// Releases the claims of the subscribers that have long had no session.
+    pub fn release_claims(&mut self, now: Instant, has_session: impl Fn(&SubscriberId) -> bool) {
+        if let Some(claims) = &mut self.claims {
+            claims.release_claims(now, self.ready_count, has_session);
+            self.lookups.skip_numbers(claims.get_state().length);
+        }
+    }
+
     /// Returns the request for the node in `slot`, with up to `max_lookup_count` lookups.
     pub fn create_request(&self, slot: usize, max_lookup_count: usize) -> FeedRequest {
         let feed = self.sources[slot].feed.as_ref();
-        let lookups = match feed.map(|feed| feed.reported_coverage) {
-            Some(Coverage::Lookups(count)) => self.lookups.read_lookups(count, max_lookup_count),
+        let iterate_changes = |start| self.claims.iter().flat_map(move |claims| claims.iterate_changes(start));
+        let mut lookups = match feed.map(|feed| feed.reported_coverage) {
+            Some(Coverage::Lookups(start)) => {
+                let first_excess_change = iterate_changes(start).nth(max_lookup_count);
+                let end = first_excess_change.map_or(self.lookups.next_number(), |(number, _)| number);
+                self.lookups.read_lookups(start..end, max_lookup_count)
+            }
             Some(Coverage::All) | None => Lookups::default(),
         };
+        // A prefix would tell the node who joins.
+        let omits_prefixes = feed.is_some_and(|feed| feed.covers_all);
+        if omits_prefixes {
+            lookups.prefixes.clear();
+        }
+        let changes = iterate_changes(lookups.start).take_while(|(number, _)| *number < lookups.end);
+        let claims = self.claims.as_ref().map(|claims| ClaimRequest {
+            base: feed.and_then(|feed| feed.chain_state),
+            state: claims.get_state(),
+            omits_prefixes,
+            changes: changes.map(|(_, change)| change).collect(),
+        });
         FeedRequest {
             watcher: self.watcher,
             acknowledgement: feed.map(|feed| (feed.id, feed.received_count)),
@@ -170,6 +251,7 @@ impl ViewTracker {
             // Beyond this, it takes fewer bytes to repeat the lookups on a new feed.
             max_backlog: (BASE_BACKLOG + self.lookups.get_subscriber_count() / 2) as u64,
             lookups,
+            claims,
         }
     }
 
@@ -192,6 +274,14 @@ impl ViewTracker {
         Some((slot, self.create_request(slot, MAX_LOOKUP_COUNT)))
     }
 
+    /// Passes the page of `reply` to [`handle_page`](Self::handle_page). Unless the owner `has_manifests` of the node, it
+    /// advances no view time: one of them may revoke a ticket's issuer or a distributor.
+    pub fn handle_reply(&mut self, slot: usize, has_manifests: bool, reply: ProbeReply, is_fetched: bool) {
+        if let Some(page) = reply.page {
+            self.handle_page(slot, self.get_send_time(reply.nonce).filter(|_| has_manifests), page, is_fetched);
+        }
+    }
+
     /// Merges a reply of the node in `slot`. `is_fetched` tells whether it answers [`poll_fetch`](Self::poll_fetch).
     /// Without a `send_time` the reply advances no view time.
     pub fn handle_page(&mut self, slot: usize, send_time: Option<Instant>, mut page: FeedPage, is_fetched: bool) {
@@ -206,6 +296,18 @@ impl ViewTracker {
         }
         source.feed.take_if(|feed| feed.id != page.feed);
         let feed = source.feed.get_or_insert_with(|| Feed::new(page.feed));
+        if let (Some(claims), Some(report), Coverage::Lookups(count)) = (&mut self.claims, &page.claims, page.coverage)
+        {
+            if report.state != feed.chain_state && report.state.is_some_and(|state| !claims.had_state(state)) {
+                // This process and another one continue the same memory snapshot.
+                return self.replace_feeds();
+            }
+            if page.coverage > feed.reported_coverage {
+                feed.chain_state = report.state;
+                claims.handle_report(slot, report, self.ready_count..count);
+            }
+            feed.covers_all |= report.covers_all;
+        }
         // After a restore of the publisher's memory, a feed reflects acknowledgements and lookups that it has no record of.
         let has_unknown_lookups =
             matches!(page.coverage, Coverage::Lookups(count) if count > self.lookups.next_number());
@@ -240,11 +342,16 @@ impl ViewTracker {
         find_majority_value(self.sources.len(), completed.map(|(time, _)| time))
     }
 
+    /// Returns the newest time that a majority has completed, whichever lookups it covers.
+    pub fn find_completed_time(&self) -> Option<Instant> {
+        self.find_majority_time(Coverage::Lookups(0))
+    }
+
     fn update_ready_count(&mut self) {
         if self.ready_count == self.lookups.next_number() || !self.revocations.is_empty() {
             return;
         }
-        let Some(newest_time) = self.find_majority_time(Coverage::Lookups(0)) else { return };
+        let Some(newest_time) = self.find_completed_time() else { return };
         let is_fresh = |time: Instant| Some(time) >= self.view_time && time + MAX_READINESS_LAG >= newest_time;
         let coverages = self.iterate_completed().filter(|(time, _)| is_fresh(*time)).map(|(_, coverage)| coverage);
         let covered_count = match find_majority_value(self.sources.len(), coverages) {
@@ -286,7 +393,14 @@ mod tests {
     #[test]
     fn feed_with_lookups_that_the_publisher_has_no_record_of_covers_nobody() {
         let (mut view, feed) = (ViewTracker::new(1, 0), FeedId { boot: BootId([0; 16]), number: 1 });
-        let page = FeedPage { feed, start: 0, length: 0, coverage: Coverage::Lookups(5), revocations: Vec::new() };
+        let page = FeedPage {
+            feed,
+            start: 0,
+            length: 0,
+            coverage: Coverage::Lookups(5),
+            revocations: Vec::new(),
+            claims: None,
+        };
         view.handle_page(0, Some(Instant::ZERO), page, false);
         assert!(!view.check_subscriber(SubscriberId([1; 16]), Serial(1)));
         assert_eq!(view.create_request(0, 1).rejected_feed, Some(feed));

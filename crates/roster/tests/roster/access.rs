@@ -26,7 +26,7 @@ fn invalid_credentials_are_refused_with_the_cause() {
     let credential = cluster.organization.create_signer(Role::Administrator, NEVER).credential;
     for (signer, error) in [
         (Signer::issue(&stranger, stranger.clone(), Role::Administrator, NEVER), TrustError::InvalidSignature),
-        (Signer { credential, identity: stranger }, TrustError::InvalidSignature),
+        (Signer { credential, identity: stranger, channel_secret: None }, TrustError::InvalidSignature),
         (cluster.organization.create_signer(Role::Administrator, UnixTime(1)), TrustError::Expired),
         (cluster.organization.create_signer(Role::Reporter, NEVER), TrustError::Unauthorized),
     ] {

@@ -4,6 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::net::SocketAddr;
 use std::ops::Range;
 
+use blindrelay_proto::distribution::{Applicant, Clearance};
 use blindrelay_proto::id::{hash_parts, truncate};
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{
@@ -109,7 +110,10 @@ impl Publisher {
     }
 
     fn admit_joiners(&mut self) {
-        let is_covered = |subscriber: &mut SubscriberId| self.watcher.check_subscriber(*subscriber, Serial(1));
+        let is_covered = |subscriber: &mut SubscriberId| {
+            let applicant = Applicant { subscriber: *subscriber, serial: Serial(1), hello_id: subscriber.0 };
+            self.watcher.check_applicant(&applicant) != Clearance::Pending
+        };
         self.admitted.extend(self.joining.extract_if(.., is_covered));
     }
 }

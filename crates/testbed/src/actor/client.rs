@@ -64,7 +64,7 @@ pub struct Shared {
     pub viewer_keys: BTreeMap<u32, ViewerKeys>,
     /// The viewers whose removal the administrator must request.
     pub removal_queue: Vec<u32>,
-    /// Publishers' handshakes, with their stream.
+    /// Handshakes, with the stream of their publisher or the index of their distributor.
     pub jobs: VecDeque<(u32, HandshakeJob)>,
     /// Whether a publisher has recorded something that must reach storage before its next datagram leaves.
     pub has_unsaved_seals: bool,

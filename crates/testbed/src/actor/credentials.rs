@@ -33,7 +33,11 @@ impl Credentials {
     /// Returns the ticket of `viewer`. Every call returns the same one.
     pub(super) fn take_ticket(&mut self, context: &Context, viewer: u32) -> ViewerAccess {
         let issue_ticket = || context.deployment.issue_ticket(viewer, context.plan.viewers[viewer as usize].stream);
-        self.tickets.remove(&viewer).unwrap_or_else(issue_ticket)
+        let mut access = self.tickets.remove(&viewer).unwrap_or_else(issue_ticket);
+        // The first `viewer` tickets include this many old ones.
+        let count_old = |viewer| (f64::from(viewer) * context.plan.scenario.cluster.old_ticket_percent / 100.0) as u32;
+        access.channel_secret.take_if(|_| count_old(viewer + 1) > count_old(viewer));
+        access
     }
 
     /// Returns the reporter and the invite of `call`, which stay the same until they are released.

@@ -230,7 +230,10 @@ fn count_viewers(plan: &Plan, period: &Range<Duration>) -> usize {
 fn list_readmissions(plan: &Plan, faults: &FaultTable, route: &Route) -> BTreeMap<Duration, f64> {
     let Member::Publisher(stream) = route.sender else { return BTreeMap::new() };
     // Publishers without an announced fault share a `RouteClass`.
-    if !faults.list_all().iter().any(|fault| fault.has_target(route.sender)) {
+    // The sessions of external distributors outlast a restart.
+    if plan.scenario.cluster.distributor_count > 0
+        || !faults.list_all().iter().any(|fault| fault.has_target(route.sender))
+    {
         return BTreeMap::new();
     }
     let count_bits = |time| {

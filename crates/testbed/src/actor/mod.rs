@@ -6,6 +6,7 @@
 mod administrator;
 mod client;
 mod credentials;
+mod distributor;
 mod emulated_host;
 mod exemptions;
 mod faults;
@@ -87,9 +88,16 @@ pub struct Share {
     pub streams: Vec<u32>,
     /// Whether those are the streams' second publishers.
     pub is_standby: bool,
+    /// The key distributor with this index. Its socket has the address that the manifest lists.
+    pub distributor: Option<u32>,
 }
 
 impl Share {
+    /// Returns the share of the key distributor `index` alone.
+    pub fn for_distributor(index: u32) -> Self {
+        Self { clients: None, streams: Vec::new(), is_standby: false, distributor: Some(index) }
+    }
+
     /// Iterates over the share's elements of `items`, with their indices.
     fn select_items<'a, T>(&self, items: &'a [T]) -> impl Iterator<Item = (u32, &'a T)> + use<'a, T> {
         let select = move |(residue, modulus)| (0..).zip(items).skip(residue as usize).step_by(modulus as usize);

@@ -35,6 +35,8 @@ struct Sockets {
     sockets: Vec<Option<Socket>>,
     buffer: ReceiveBuffer,
     layout: Layout,
+    /// The port of a key distributor.
+    server_port: Option<u16>,
     has_client_gro: bool,
     opened_count: usize,
     record_file: File,
@@ -47,7 +49,10 @@ struct Sockets {
 impl Sockets {
     fn bind_socket(&mut self, id: SocketId, member: Member) -> anyhow::Result<Socket> {
         self.opened_count += 1;
-        let address = self.layout.get_client_address(self.opened_count);
+        let address = match self.server_port {
+            Some(port) => self.layout.get_bind_address(port),
+            None => self.layout.get_client_address(self.opened_count),
+        };
         let mut socket =
             Socket::bind(address).with_context(|| format!("cannot bind the socket of {member} to {address}"))?;
         if !self.has_client_gro && !member.is_process() {
@@ -136,6 +141,7 @@ pub fn run_generator(
         sockets: Vec::new(),
         buffer: ReceiveBuffer::default(),
         layout: config.layout.clone(),
+        server_port: share.distributor.map(|index| context.deployment.topology.distributors[index as usize].port()),
         has_client_gro: context.plan.scenario.network.client_gro,
         opened_count: share.clients.map_or(0, |(residue, _)| residue as usize * 37),
         record_file: File::options().append(true).open(&config.record_path)?,
@@ -186,7 +192,12 @@ pub fn run_generator(
     }
     let mut record = generator.finish(get_now());
     (0..network.sockets.len()).for_each(|id| network.close(id));
-    record.add_counters(if share.clients.is_some() { "generator" } else { "publisher" }, &network.counters);
+    let role = match (share.clients, share.distributor) {
+        (Some(_), _) => "generator",
+        (None, Some(_)) => "distributor",
+        (None, None) => "publisher",
+    };
+    record.add_counters(role, &network.counters);
     if share.clients.is_some() {
         record.generator_lag_ms = lags;
     }

@@ -87,6 +87,9 @@ pub fn create_processes(options: &Options, plan: &Plan, directory: &Path) -> any
     for index in (0..cluster.roster_count).filter(|index| layout.is_local(Member::Roster(*index))) {
         add_process(ProcessRole::Roster, index, Job::Roster(index), other_cpus.clone());
     }
+    for index in (0..cluster.distributor_count).filter(|index| layout.is_local(Member::Distributor(*index))) {
+        add_process(ProcessRole::Distributor, index, Job::Generator(Share::for_distributor(index)), other_cpus.clone());
+    }
 
     let is_large = |index: &u32| {
         let stream = &plan.streams[*index as usize];
@@ -96,11 +99,11 @@ pub fn create_processes(options: &Options, plan: &Plan, directory: &Path) -> any
     let local_streams = (0..plan.streams.len() as u32).filter(|index| layout.is_local(Member::Publisher(*index)));
     let (large, small): (Vec<_>, Vec<_>) = local_streams.partition(is_large);
     for streams in large.chunks(1).chain(small.chunks(SMALL_STREAMS_PER_PROCESS)) {
-        let share = Share { clients: None, streams: streams.to_vec(), is_standby: false };
+        let share = Share { clients: None, streams: streams.to_vec(), is_standby: false, distributor: None };
         add_process(ProcessRole::Publisher, streams[0], Job::Generator(share), other_cpus.clone());
         let streams: Vec<_> = streams.iter().copied().filter(|stream| plan.has_standby(*stream)).collect();
         if let Some(&first_stream) = streams.first() {
-            let share = Share { clients: None, streams, is_standby: true };
+            let share = Share { clients: None, streams, is_standby: true, distributor: None };
             let index = plan.streams.len() as u32 + first_stream;
             add_process(ProcessRole::Publisher, index, Job::Generator(share), other_cpus.clone());
         }
@@ -110,7 +113,12 @@ pub fn create_processes(options: &Options, plan: &Plan, directory: &Path) -> any
         let count =
             options.generator_count.unwrap_or_else(|| choose_generator_count(plan, shard_count, other_cpus.len()));
         for residue in (0..count).map(|index| index * shard_count + shard_index) {
-            let share = Share { clients: Some((residue, count * shard_count)), streams: Vec::new(), is_standby: false };
+            let share = Share {
+                clients: Some((residue, count * shard_count)),
+                streams: Vec::new(),
+                is_standby: false,
+                distributor: None,
+            };
             add_process(ProcessRole::Generator, residue, Job::Generator(share), other_cpus.clone());
         }
     }

@@ -57,6 +57,7 @@ impl Process {
         match (&self.config.job, member) {
             (Job::Relay(own), Member::Relay(index)) | (Job::Roster(own), Member::Roster(index)) => *own == index,
             (Job::Generator(share), Member::Publisher(stream)) => !share.is_standby && share.streams.contains(&stream),
+            (Job::Generator(share), Member::Distributor(index)) => share.distributor == Some(index),
             _ => false,
         }
     }

@@ -89,7 +89,10 @@ impl Layout {
                 "--server-hosts is {count}, but must be at least 1 and below the host count {host_count}"
             );
         }
-        let last_port = u32::from(self.base_port) + scenario.cluster.relay_count + scenario.cluster.roster_count;
+        let last_port = u32::from(self.base_port)
+            + scenario.cluster.relay_count
+            + scenario.cluster.roster_count
+            + scenario.cluster.distributor_count;
         ensure!(
             self.base_port > 0 && last_port <= u16::MAX.into(),
             "--base-port {} leaves no room for the servers' ports",
@@ -114,7 +117,7 @@ impl Layout {
             Member::Publisher(_) if self.has_publisher_host => self.get_shared_host_count(),
             Member::Relay(index) | Member::Publisher(index) => index % server_host_count,
             // Counted from the last host, so that the largest publisher has no roster node beside it.
-            Member::Roster(index) => server_host_count - 1 - index % server_host_count,
+            Member::Roster(index) | Member::Distributor(index) => server_host_count - 1 - index % server_host_count,
             _ => unreachable!("{member} belongs to a generator"),
         }
     }
@@ -138,11 +141,19 @@ impl Layout {
         let relays = (0..cluster.relay_count).map(|index| get_address(Member::Relay(index), index));
         let rosters =
             (0..cluster.roster_count).map(|index| get_address(Member::Roster(index), cluster.relay_count + index));
+        let first_offset = cluster.relay_count + cluster.roster_count;
+        let distributors =
+            (0..cluster.distributor_count).map(|index| get_address(Member::Distributor(index), first_offset + index));
         let zone_count = match (cluster.zone_count, self.server_host_count) {
             (0, None) => self.get_shared_host_count().min(cluster.relay_count),
             (zone_count, _) => zone_count,
         };
-        Topology { relays: relays.collect(), rosters: rosters.collect(), zone_count }
+        Topology {
+            relays: relays.collect(),
+            rosters: rosters.collect(),
+            distributors: distributors.collect(),
+            zone_count,
+        }
     }
 
     /// Returns the address on which this shard listens at `port`.

@@ -115,7 +115,13 @@ impl Supervisor<'_> {
     /// Starts all processes, waits until they are ready, and tells them the origin.
     fn start_processes(&mut self) -> anyhow::Result<Option<SharedClock>> {
         let count_processes = |role| self.processes.iter().filter(|process| process.role == role).count();
-        let roles = [ProcessRole::Relay, ProcessRole::Roster, ProcessRole::Publisher, ProcessRole::Generator];
+        let roles = [
+            ProcessRole::Relay,
+            ProcessRole::Roster,
+            ProcessRole::Distributor,
+            ProcessRole::Publisher,
+            ProcessRole::Generator,
+        ];
         let counts = roles.map(|role| format!("{} {}", count_processes(role), format!("{role:?}").to_lowercase()));
         self.display.print_line(&format!("starting {} processes", counts.join(", ")));
         let deadline = get_instant() + READY_TIMEOUT;

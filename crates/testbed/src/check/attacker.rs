@@ -1,4 +1,4 @@
-//! P3: an attacker who pools the secrets of removed viewers, holds every key update, and decrypts real frames.
+//! P3: an attacker who pools the secrets of removed viewers, holds every distributor's key updates, and decrypts real frames.
 //!
 //! The pool grows in the order of the confirmations, so each key is followed once. No label is trusted beyond choosing
 //! what to try: a wrap opens if AES-KW accepts it, and a frame if its tag verifies.
@@ -6,8 +6,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use blindrelay_e2ee::audit::unwrap_key;
+use blindrelay_e2ee::audit::{derive_generation_secret, unwrap_key};
+use blindrelay_proto::distribution::ShareLabel;
 use blindrelay_proto::key_update::{KeyUpdate, NodeName, WrappedKey};
+use blindrelay_proto::{ChannelSecret, StreamHeader, StreamId, StreamKind, codec};
+use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Findings;
@@ -26,14 +29,18 @@ const TRIED_EPOCH_COUNT: usize = 16;
 struct Wrap {
     time: RunTime,
     target: Option<NodeName>,
+    /// Present if the key is a share.
+    label: Option<ShareLabel>,
     ciphertext: WrappedKey,
 }
 
 /// The attacker of one stream.
 #[derive(Default)]
 struct Attacker<'a> {
-    /// By wrapping node, in the order of time, over all instances of the publisher.
-    wraps: FxHashMap<NodeName, Vec<Wrap>>,
+    /// By wrapping node and by the stream of the key tree, in the order of time, over all instances.
+    wraps: FxHashMap<NodeName, BTreeMap<StreamId, Vec<Wrap>>>,
+    /// The channel and its secret, if it has key distributors.
+    channel: Option<(StreamId, ChannelSecret)>,
     /// The last frame of every epoch, in the order of time. A key opens all frames of an epoch or none.
     frames: Vec<&'a SealedFrame>,
     known_secrets: FxHashSet<Secret>,
@@ -43,23 +50,40 @@ struct Attacker<'a> {
 }
 
 impl<'a> Attacker<'a> {
-    fn new(instances: impl Iterator<Item = &'a SenderInstance>, errors: &mut Vec<String>) -> Self {
+    fn new(instances: impl Iterator<Item = &'a SenderInstance>, record: &Record, errors: &mut Vec<String>) -> Self {
         let mut attacker = Self::default();
         for instance in instances {
             attacker.frames.extend(instance.last_frames.values());
-            for (time, bytes) in &instance.key_updates {
-                let header = instance.header.as_ref();
-                let update = header.and_then(|it| KeyUpdate::verify(bytes.clone(), &it.channel, &it.incarnation));
-                errors.extend(update.is_none().then(|| format!("the key update of {time:?} does not verify")));
-                for wrap in update.iter().flat_map(KeyUpdate::wraps) {
-                    let entry = Wrap { time: *time, target: wrap.target, ciphertext: *wrap.ciphertext };
-                    attacker.wraps.entry(wrap.wrapping_node).or_default().push(entry);
-                }
+            let header = instance.header.as_ref();
+            instance.key_updates.iter().for_each(|(time, bytes)| attacker.add_update(*time, header, bytes, errors));
+            let channel = header.map(|header| header.channel).zip(codec::decode(&instance.channel_secret).ok());
+            attacker.channel = attacker.channel.or(channel);
+        }
+        let kind = attacker.channel.as_ref().map(|&(channel, _)| StreamKind::Keys { channel });
+        for (time, header, bytes) in &record.keys.distributor_updates {
+            if Some(&header.kind) == kind.as_ref() {
+                attacker.add_update(*time, Some(header), bytes, errors);
             }
         }
         attacker.frames.sort_by_key(|frame| frame.send_time);
-        attacker.wraps.values_mut().for_each(|wraps| wraps.sort_by_key(|wrap| wrap.time));
         attacker
+            .wraps
+            .values_mut()
+            .flat_map(BTreeMap::values_mut)
+            .for_each(|wraps| wraps.sort_by_key(|wrap| wrap.time));
+        attacker
+    }
+
+    fn add_update(&mut self, time: RunTime, header: Option<&StreamHeader>, bytes: &Bytes, errors: &mut Vec<String>) {
+        let update = header.and_then(|it| KeyUpdate::verify(bytes.clone(), &it.channel, &it.incarnation));
+        let Some((header, update)) = header.zip(update) else {
+            return errors.push(format!("the key update of {time:?} does not verify"));
+        };
+        for wrap in update.wraps() {
+            let label = update.label().filter(|_| wrap.target.is_none());
+            let entry = Wrap { time, target: wrap.target, label, ciphertext: *wrap.ciphertext };
+            self.wraps.entry(wrap.wrapping_node).or_default().entry(header.channel).or_default().push(entry);
+        }
     }
 
     /// Adds a secret of a viewer whose removal was confirmed at `confirm_time`, and everything that follows from it.
@@ -86,18 +110,24 @@ impl<'a> Attacker<'a> {
         time: Option<RunTime>,
         found: &mut Vec<(Secret, Option<RunTime>)>,
     ) {
-        let (Some(wraps), Ok(key)) = (self.wraps.get(&node), key.try_into()) else { return };
-        let mut miss_count = 0;
-        for wrap in &wraps[wraps.partition_point(|wrap| Some(wrap.time) < time)..] {
-            if let Some(plaintext) = unwrap_key(key, &wrap.ciphertext) {
-                miss_count = 0;
-                self.unwrapped_count += 1;
-                let kind = wrap.target.map_or(SecretKind::Epoch, SecretKind::from);
-                found.push((Secret { kind, bytes: plaintext[..].into() }, Some(wrap.time)));
-            } else {
-                miss_count += 1;
-                if time.is_some() && miss_count == MAX_MISS_COUNT {
-                    break;
+        let (Some(trees), Ok(key)) = (self.wraps.get(&node), key.try_into()) else { return };
+        for wraps in trees.values() {
+            let mut miss_count = 0;
+            for wrap in &wraps[wraps.partition_point(|wrap| Some(wrap.time) < time)..] {
+                if let Some(plaintext) = unwrap_key(key, &wrap.ciphertext) {
+                    miss_count = 0;
+                    self.unwrapped_count += 1;
+                    let kind = wrap.target.map_or(SecretKind::Epoch, SecretKind::from);
+                    found.push((Secret { kind, bytes: plaintext[..].into() }, Some(wrap.time)));
+                    if let (Some(label), Some((channel, channel_secret))) = (wrap.label, &self.channel) {
+                        let secret = derive_generation_secret(&plaintext, channel_secret, channel, label);
+                        found.push((Secret { kind, bytes: secret[..].into() }, Some(wrap.time)));
+                    }
+                } else {
+                    miss_count += 1;
+                    if time.is_some() && miss_count == MAX_MISS_COUNT {
+                        break;
+                    }
                 }
             }
         }
@@ -142,7 +172,7 @@ pub(super) fn check_lockouts(record: &Record, findings: &mut Findings) {
     let (mut pooled_count, mut unwrapped_count, mut has_opened_frame) = (0, 0, false);
     for (stream, mut removals) in streams {
         let instances = record.keys.instances.range((stream, 0)..=(stream, u32::MAX)).map(|(_, instance)| instance);
-        let mut attacker = Attacker::new(instances, &mut findings.errors);
+        let mut attacker = Attacker::new(instances, record, &mut findings.errors);
         if attacker.frames.is_empty() && !record.missing_shards.is_empty() {
             // The publisher's record was lost with its machine.
             continue;

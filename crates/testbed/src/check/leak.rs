@@ -8,8 +8,9 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use rayon::prelude::*;
+use rustc_hash::FxHashSet;
 
-use crate::record::{Check, PATTERN_LENGTH, Pattern, Record};
+use crate::record::{Check, KeyRecord, Outcomes, PATTERN_LENGTH, Pattern, Record};
 
 const CHUNK_LENGTH: usize = 1 << 20;
 const PAGE_LENGTH: usize = 4096;
@@ -42,9 +43,14 @@ impl Searcher {
     pub fn new(record: &mut Record, marker: Pattern) -> Self {
         let mut keys = std::mem::take(&mut record.keys.secrets);
         keys.append(&mut record.keys.viewer_secrets);
+        let searcher = Self::with_keys(keys, marker);
+        record.leak_search.key_count += searcher.keys.len() as u64;
+        searcher
+    }
+
+    fn with_keys(mut keys: Vec<Pattern>, marker: Pattern) -> Self {
         keys.sort_unstable();
         keys.dedup();
-        record.leak_search.key_count += keys.len() as u64;
         let bit_count = ((keys.len() + 1) * FILTER_BITS_PER_PATTERN).next_power_of_two();
         let hash_shift = u64::BITS - bit_count.ilog2();
         let mut filter = vec![0; bit_count / 64];
@@ -92,6 +98,23 @@ impl Searcher {
         }
         client_results.iter().for_each(|matches| matches.record_for_control(record));
         Ok(())
+    }
+}
+
+/// Searches the memory dump of a key distributor at `path` for the secrets that open frames.
+pub fn search_distributor_memory(record: &mut Record, path: &Path) -> io::Result<()> {
+    let searcher = Searcher::with_keys(record.keys.frame_secrets.clone(), Pattern::default());
+    // Like every generator, the process holds the media pool, and so the marker.
+    let matches = Matches { marker_count: 0, ..searcher.search(File::open(path)?)? };
+    matches.record_for_relay(record, "memory", &path.file_name().unwrap_or_default().to_string_lossy());
+    Ok(())
+}
+
+/// Checks that no key distributor has made or received a secret that opens frames.
+pub(super) fn check_distributor_secrets(keys: &KeyRecord, outcomes: &mut Outcomes) {
+    let frame_secrets: FxHashSet<_> = keys.frame_secrets.iter().collect();
+    if let count @ 1.. = keys.distributor_secrets.iter().filter(|secret| frame_secrets.contains(secret)).count() {
+        outcomes.add_violation(Check::RelayLeak, || format!("key distributors held {count} secrets that open frames"));
     }
 }
 

@@ -21,9 +21,10 @@ pub struct Findings {
     pub errors: Vec<String>,
 }
 
-/// Checks P2 and P3 on the merged `record` of a whole run.
+/// Checks P2, P3, and P1 for key distributors, on the merged `record` of a whole run.
 pub fn check_record(record: &Record) -> Findings {
     let mut findings = Findings { outcomes: record.outcomes.clone(), ..Findings::default() };
+    leak::check_distributor_secrets(&record.keys, &mut findings.outcomes);
     nonce::check_nonces(&record.keys.nonce_runs, &mut findings.outcomes);
     attacker::check_lockouts(record, &mut findings);
     roster::check_removals_persist(record, &mut findings.outcomes);

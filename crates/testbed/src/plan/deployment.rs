@@ -6,10 +6,11 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use blindrelay_client::store::{InviteEntry, create_invite_in_zone};
+use blindrelay_proto::distribution::ChannelRoot;
 use blindrelay_proto::id::{hash_parts, truncate};
 use blindrelay_proto::{
-    Contact, Entropy, Identity, Invite, Manifest, RelayEntry, Role, RosterEntry, Serial, Signed, Signer, StreamId,
-    SubscriberId, Ticket, Trust, UnixTime, ViewerAccess,
+    ChannelSecret, Contact, DistributorEntry, Entropy, Identity, Invite, Manifest, RelayEntry, Role, RosterEntry,
+    Serial, Signed, Signer, StreamId, SubscriberId, Ticket, Trust, UnixTime, ViewerAccess,
 };
 use blindrelay_relay::tree::list_parents;
 use blindrelay_roster::Records;
@@ -29,15 +30,19 @@ pub struct Topology {
     pub relays: Vec<SocketAddr>,
     /// The address of each roster node.
     pub rosters: Vec<SocketAddr>,
+    /// The address of each key distributor.
+    pub distributors: Vec<SocketAddr>,
     /// Relay, viewer or call number `i` is in zone `i % zone_count`. Below 2, zones are not used.
     pub zone_count: u32,
 }
 
 impl Topology {
-    /// Iterates over the relays and then the roster nodes.
+    /// Iterates over the relays, the roster nodes and then the key distributors.
     pub fn list_servers(&self) -> impl Iterator<Item = (Member, SocketAddr)> + '_ {
         let relays = (0..).map(Member::Relay).zip(self.relays.iter().copied());
-        relays.chain((0..).map(Member::Roster).zip(self.rosters.iter().copied()))
+        relays
+            .chain((0..).map(Member::Roster).zip(self.rosters.iter().copied()))
+            .chain((0..).map(Member::Distributor).zip(self.distributors.iter().copied()))
     }
 
     /// Returns the address of `member` if it is a server.
@@ -45,6 +50,7 @@ impl Topology {
         match member {
             Member::Relay(index) => Some(self.relays[index as usize]),
             Member::Roster(index) => Some(self.rosters[index as usize]),
+            Member::Distributor(index) => Some(self.distributors[index as usize]),
             _ => None,
         }
     }
@@ -81,7 +87,7 @@ impl Deployment {
     /// Derives the organization of `secret`. The ranking of relays depends on it.
     pub fn new(topology: Topology, secret: u64) -> Self {
         let organization = derive_identity(secret, "organization");
-        let (mut relays, mut roster) = (Vec::new(), Vec::new());
+        let (mut relays, mut roster, mut distributors) = (Vec::new(), Vec::new(), Vec::new());
         for (member, address) in topology.list_servers() {
             let keys = *derive_identity(secret, &member.to_string()).public();
             let (contact, signing_key) = (Contact { address, key: keys.exchange }, keys.signing);
@@ -89,10 +95,11 @@ impl Deployment {
                 Member::Relay(index) => {
                     relays.push(RelayEntry::new(contact, signing_key, topology.get_zone(index).unwrap_or_default()))
                 }
+                Member::Distributor(_) => distributors.push(DistributorEntry::new(contact, signing_key)),
                 _ => roster.push(RosterEntry::new(contact, signing_key)),
             }
         }
-        let manifest = Manifest { version: 1, expiry: EXPIRY, relays, roster, ..Manifest::default() };
+        let manifest = Manifest { version: 1, expiry: EXPIRY, relays, roster, distributors, ..Manifest::default() };
         let trust =
             Trust::with_manifest(organization.public().signing, Signed::new(manifest, &organization), UnixTime(0))
                 .expect("the organization has just signed the manifest");
@@ -153,7 +160,17 @@ impl Deployment {
     /// Returns the credential of the publisher of `stream`.
     pub fn issue_publisher(&self, stream: u32) -> Signer {
         let identity = self.derive_identity(Member::Publisher(stream));
-        Signer::issue(&self.organization, identity, Role::Publisher(self.get_channel(stream)), EXPIRY)
+        let signer = Signer::issue(&self.organization, identity, Role::Publisher(self.get_channel(stream)), EXPIRY);
+        Signer { channel_secret: Some(self.derive_channel_secret(stream)), ..signer }
+    }
+
+    /// Returns the credential of the key distributor `index`.
+    pub fn issue_distributor(&self, index: u32) -> Signer {
+        Signer::issue(&self.organization, self.derive_identity(Member::Distributor(index)), Role::Distributor, EXPIRY)
+    }
+
+    fn derive_channel_secret(&self, stream: u32) -> ChannelSecret {
+        ChannelRoot::derive(&self.organization).derive_channel_secret(&self.get_channel(stream))
     }
 
     /// Returns the first ticket of `viewer` for `stream`.
@@ -168,7 +185,8 @@ impl Deployment {
         });
         let mut entropy = Entropy::from_seed(create_generator(self.secret, "bootstrap", viewer.into()).random());
         let bootstrap = blindrelay_proto::Bootstrap::for_ticket(self.get_manifest(), &mut entropy);
-        ViewerAccess { organization: *self.trust.organization(), bootstrap, ticket, identity }
+        let channel_secret = Some(self.derive_channel_secret(stream));
+        ViewerAccess { organization: *self.trust.organization(), bootstrap, ticket, identity, channel_secret }
     }
 
     /// Returns the reporter and the invite of `call`.

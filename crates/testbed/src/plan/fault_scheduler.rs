@@ -312,6 +312,9 @@ impl Resolver<'_> {
             Target::RandomRoster | Target::AllRosters => {
                 self.shuffle_members((0..plan.scenario.cluster.roster_count).map(Member::Roster))
             }
+            Target::RandomDistributor | Target::AllDistributors => {
+                self.shuffle_members((0..plan.scenario.cluster.distributor_count).map(Member::Distributor))
+            }
             Target::Publisher(name) => plan.find_largest_stream(name).map(Member::Publisher).into_iter().collect(),
             Target::RandomViewer => {
                 let present = (0..).zip(&plan.viewers).filter(|(_, viewer)| viewer.is_present(time));
@@ -322,7 +325,10 @@ impl Resolver<'_> {
                 self.shuffle_members(active.flat_map(|(index, _)| [Member::Caller(index), Member::Listener(index)]))
             }
         };
-        let is_exhaustive = matches!(target, Target::Relay(Selector::All) | Target::AllRosters | Target::Publisher(_));
+        let is_exhaustive = matches!(
+            target,
+            Target::Relay(Selector::All) | Target::AllRosters | Target::AllDistributors | Target::Publisher(_)
+        );
         let count = if *target == Target::Relay(Selector::Others) { u32::MAX } else { count };
         let mut members = std::collections::BTreeSet::new();
         for member in candidates {

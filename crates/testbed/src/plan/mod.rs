@@ -106,7 +106,7 @@ impl Plan {
     pub fn get_base_link(&self, member: Member) -> u16 {
         let network = &self.scenario.network;
         match member {
-            Member::Relay(_) | Member::Roster(_) | Member::Administrator(_) => {
+            Member::Relay(_) | Member::Roster(_) | Member::Distributor(_) | Member::Administrator(_) => {
                 self.find_link(network.backbone.as_ref())
             }
             Member::Publisher(_) | Member::Standby(_) => self.find_link(network.publisher.as_ref()),

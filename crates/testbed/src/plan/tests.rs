@@ -14,7 +14,7 @@ fn create_deployment(plan: &Plan, zone_count: u32) -> Deployment {
         |host, count| (0..count).map(|port| SocketAddr::from(([10, 0, 0, host], port as u16))).collect();
     let cluster = &plan.scenario.cluster;
     let (relays, rosters) = (list_addresses(1, cluster.relay_count), list_addresses(2, cluster.roster_count));
-    Deployment::new(Topology { relays, rosters, zone_count }, plan.scenario.seed)
+    Deployment::new(Topology { relays, rosters, distributors: Vec::new(), zone_count }, plan.scenario.seed)
 }
 
 fn collect_steps(plan: &Plan, viewer_counts: &[u32]) -> Vec<(u64, Step)> {
@@ -78,7 +78,8 @@ fn targets_follow_the_load_and_the_ranking() {
 #[test]
 fn tickets_name_relays_of_every_zone() {
     let relays = (1..=6).map(|port| ([127, 0, 0, 1], port).into()).collect();
-    let topology = Topology { relays, rosters: vec![([127, 0, 0, 1], 7).into()], zone_count: 2 };
+    let topology =
+        Topology { relays, rosters: vec![([127, 0, 0, 1], 7).into()], distributors: Vec::new(), zone_count: 2 };
     let deployment = Deployment::new(topology, 1);
     assert_eq!(deployment.issue_ticket(0, 0).bootstrap.relays.len(), 6);
 }
@@ -91,7 +92,7 @@ fn blocked_relays_and_earlier_removals_follow_the_scenario() {
     let plan = Plan::new(Scenario::parse(text).unwrap());
     assert_eq!([0, 1].map(|link| plan.get_blocked_relays(link).len()), [4, 0]);
     let [relays, rosters] = [1, 2].map(|port| vec![([127, 0, 0, 1], port).into()]);
-    let deployment = Deployment::new(Topology { relays, rosters, zone_count: 0 }, 1);
+    let deployment = Deployment::new(Topology { relays, rosters, distributors: Vec::new(), zone_count: 0 }, 1);
     assert_eq!(deployment.create_roster_history(&plan).entries.len(), 300);
 }
 

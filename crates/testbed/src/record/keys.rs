@@ -51,6 +51,10 @@ impl NonceRun {
         Self { fingerprint, salt, first_counter: counter, count: 1 }
     }
 
+    pub(super) fn for_signal(key: Fingerprint, nonce: [u8; 12]) -> Self {
+        Self::new(key, nonce, u64::from_be_bytes(truncate(&nonce[4..])))
+    }
+
     /// Iterates over the last eight bytes of each nonce.
     pub fn iterate_nonces(&self) -> impl Iterator<Item = u64> + use<> {
         let (salt, first_counter) = (u64::from_be_bytes(self.salt), self.first_counter);
@@ -82,6 +86,8 @@ pub struct SealedFrame {
 pub struct SenderInstance {
     /// Verifies the key updates.
     pub header: Option<StreamHeader>,
+    /// The channel secret, which every removed viewer keeps. It is empty without key distributors.
+    pub channel_secret: Bytes,
     /// Every key update, with the time at which it was made.
     pub key_updates: Vec<(RunTime, Bytes)>,
     /// By key ID.
@@ -100,6 +106,7 @@ impl SenderInstance {
 
     fn merge(&mut self, other: Self) {
         self.header = self.header.take().or(other.header);
+        self.channel_secret = std::mem::take(&mut self.channel_secret).max(other.channel_secret);
         self.key_updates.extend(other.key_updates);
         other.last_frames.into_iter().for_each(|(key_id, frame)| self.add_frame(key_id, frame));
     }
@@ -158,6 +165,12 @@ pub struct KeyRecord {
     pub secrets: Vec<Pattern>,
     /// The same, as sampled viewers learned them.
     pub viewer_secrets: Vec<Pattern>,
+    /// The publishers' secrets that no key distributor may hold: channel secrets, and the keys of epochs and frames.
+    pub frame_secrets: Vec<Pattern>,
+    /// Every secret that a key distributor made or received.
+    pub distributor_secrets: Vec<Pattern>,
+    /// Every key update of a key distributor, with the time at which it was made.
+    pub distributor_updates: Vec<(RunTime, StreamHeader, Bytes)>,
 }
 
 impl KeyRecord {
@@ -167,6 +180,9 @@ impl KeyRecord {
         self.removed_viewers.extend(other.removed_viewers);
         self.secrets.extend(other.secrets);
         self.viewer_secrets.extend(other.viewer_secrets);
+        self.frame_secrets.extend(other.frame_secrets);
+        self.distributor_secrets.extend(other.distributor_secrets);
+        self.distributor_updates.extend(other.distributor_updates);
     }
 
     fn add_run(&mut self, run: NonceRun) {
@@ -210,8 +226,15 @@ struct SenderLog {
 }
 
 impl KeyLog for SenderLog {
-    fn log_secret(&self, _scope: Scope, _name: SecretName, secret: &[u8]) {
-        lock(&self.output).keys.secrets.extend(secret.first_chunk());
+    fn log_secret(&self, _scope: Scope, name: SecretName, secret: &[u8]) {
+        let output = &mut *lock(&self.output);
+        output.keys.secrets.extend(secret.first_chunk());
+        if self.is_broadcast && matches!(name, SecretName::Channel | SecretName::Epoch(_) | SecretName::Frame(_)) {
+            output.keys.frame_secrets.extend(secret.first_chunk());
+        }
+        if name == SecretName::Channel {
+            output.instance.channel_secret = Bytes::copy_from_slice(secret);
+        }
     }
 
     fn log_seal(&self, _scope: Scope, record: &SealRecord) {
@@ -219,8 +242,7 @@ impl KeyLog for SenderLog {
     }
 
     fn log_signal_seal(&self, key_fingerprint: Fingerprint, nonce: [u8; 12]) {
-        let counter = u64::from_be_bytes(truncate(&nonce[4..]));
-        lock(&self.output).keys.add_run(NonceRun::new(key_fingerprint, nonce, counter));
+        lock(&self.output).keys.add_run(NonceRun::for_signal(key_fingerprint, nonce));
     }
 
     fn log_ciphertext(&self, key_id: u64, metadata: &[u8], ciphertext: &[u8]) {
@@ -311,7 +333,11 @@ impl KeyLog for ViewerLog {
                 secrets.epoch_keys.truncate(KEPT_EPOCH_COUNT - 1);
                 secrets.epoch_keys.push_front(create_secret(SecretKind::Epoch));
             }
-            SecretName::Epoch(_) | SecretName::Frame(_) | SecretName::Session => {}
+            SecretName::Epoch(_)
+            | SecretName::Frame(_)
+            | SecretName::Session
+            | SecretName::Channel
+            | SecretName::Share(_) => {}
         }
     }
 }

@@ -6,6 +6,7 @@
 
 mod arrival;
 mod delivery;
+mod distributor;
 mod exemptions;
 mod histogram;
 mod keys;
@@ -28,6 +29,7 @@ use blindrelay_proto::{Counters, Serial, codec};
 use serde::{Deserialize, Serialize};
 
 pub use self::delivery::{Delivery, FrameCounts, Group, GroupId, PARTS_PER_MILLION, Second, Series, Timeline};
+pub use self::distributor::DistributorRecorder;
 pub use self::exemptions::{ClientExemptions, Exemption, ExemptionReason};
 pub use self::histogram::{Histogram, round_up_to_ms};
 pub use self::keys::*;
@@ -145,6 +147,8 @@ pub enum ProcessRole {
     Publisher,
     /// Runs a roster node.
     Roster,
+    /// Runs a key distributor.
+    Distributor,
     /// Runs viewers and call parties.
     Generator,
 }

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use blindrelay_proto::Track;
+use blindrelay_proto::timeouts::VIEW_LEASE;
 
 use super::RunTime;
 use crate::scenario::{Action, Effect, Scenario, Target};
@@ -67,6 +68,8 @@ pub enum Interruption {
         /// The index in the scenario's events.
         event_index: u16,
     },
+    /// The last generation that a failed key distributor can have given to its viewers has expired.
+    DistributorFault,
     /// The receiver's source port changed.
     Rebind,
     /// The publisher of `stream` started again, or failed while it had a standby.
@@ -120,6 +123,11 @@ impl Schedule {
                     if !is_harmless && !matches!(effect, Effect::SetLink(_)) {
                         schedule.interruptions.push((start, Interruption::RelayFault { event_index }));
                     }
+                }
+                Action::Fault { effect, target: Target::RandomDistributor | Target::AllDistributors, .. }
+                    if !matches!(effect, Effect::SetLink(_)) =>
+                {
+                    schedule.interruptions.push((start + VIEW_LEASE, Interruption::DistributorFault));
                 }
                 _ => {}
             }

@@ -28,7 +28,7 @@ fn summarize_deliveries(group: &Group) -> Deliveries {
 fn is_cut_off(record: &Record, resumption: &Resumption) -> bool {
     let event_index = match resumption.interruption {
         Interruption::RelayFault { event_index } => event_index,
-        Interruption::Rebind => return true,
+        Interruption::Rebind | Interruption::DistributorFault => return true,
         Interruption::PublisherRestart { .. } => return false,
     };
     let is_viewer = resumption.group.series == Series::Viewers;

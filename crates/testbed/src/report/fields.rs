@@ -371,6 +371,7 @@ pub struct Report {
     pub publisher: PublisherReport,
     pub relay: RelayReport,
     pub roster: UsageReport,
+    pub distributor: UsageReport,
     pub generator: GeneratorReport,
     /// The largest measured offset between the machines' clocks.
     pub clock_error_ms: f64,

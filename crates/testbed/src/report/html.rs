@@ -46,6 +46,7 @@ fn render_charts(report: &Report) -> String {
             ("relay", &report.relay.usage),
             ("publisher", &report.publisher.usage),
             ("roster", &report.roster),
+            ("distributor", &report.distributor),
             ("generator", &report.generator.usage),
         ];
         let get_point = |entry: &UsageEntry| (entry.time_s, Some(get_value(entry)));

@@ -53,6 +53,7 @@ impl Report {
             publisher: usage::summarize_publishers(scenario, record),
             relay: usage::summarize_relays(scenario, record, &viewers),
             roster: usage::summarize_usage(scenario, record, ProcessRole::Roster),
+            distributor: usage::summarize_usage(scenario, record, ProcessRole::Distributor),
             generator: GeneratorReport {
                 lag_ms: Distribution::from(&record.generator_lag_ms),
                 usage: usage::summarize_usage(scenario, record, ProcessRole::Generator),

@@ -139,6 +139,10 @@ pub enum Target {
     RandomRoster,
     /// `roster:all`.
     AllRosters,
+    /// `distributor:random`.
+    RandomDistributor,
+    /// `distributor:all`.
+    AllDistributors,
     /// `publisher:NAME`: the publisher of that broadcast's largest stream.
     Publisher(String),
     /// `viewer:random`.
@@ -155,6 +159,8 @@ impl TryFrom<String> for Target {
             Some(("relay", selector)) => selector.parse().ok().map(Self::Relay),
             Some(("roster", "random")) => Some(Self::RandomRoster),
             Some(("roster", "all")) => Some(Self::AllRosters),
+            Some(("distributor", "random")) => Some(Self::RandomDistributor),
+            Some(("distributor", "all")) => Some(Self::AllDistributors),
             Some(("publisher", name)) => Some(Self::Publisher(name.to_owned())),
             Some(("viewer", "random")) => Some(Self::RandomViewer),
             Some(("caller", "random")) => Some(Self::RandomCaller),
@@ -163,7 +169,8 @@ impl TryFrom<String> for Target {
         target.ok_or_else(|| {
             format!(
                 "unknown target `{text}`, expected relay:random, relay:busiest, relay:ingest, relay:interior, relay:zone, \
-                 relay:all, relay:others, roster:random, roster:all, publisher:NAME, viewer:random or caller:random"
+                 relay:all, relay:others, roster:random, roster:all, distributor:random, distributor:all, \
+                 publisher:NAME, viewer:random or caller:random"
             )
         })
     }
@@ -175,6 +182,8 @@ impl fmt::Display for Target {
             Self::Relay(selector) => write!(formatter, "relay:{selector}"),
             Self::RandomRoster => formatter.write_str("roster:random"),
             Self::AllRosters => formatter.write_str("roster:all"),
+            Self::RandomDistributor => formatter.write_str("distributor:random"),
+            Self::AllDistributors => formatter.write_str("distributor:all"),
             Self::Publisher(name) => write!(formatter, "publisher:{name}"),
             Self::RandomViewer => formatter.write_str("viewer:random"),
             Self::RandomCaller => formatter.write_str("caller:random"),

@@ -88,6 +88,12 @@ pub struct Cluster {
     /// The number of roster nodes.
     #[serde(deserialize_with = "deserialize_integer")]
     pub roster_count: u32,
+    /// The number of key distributors in processes of their own.
+    #[serde(default, deserialize_with = "deserialize_integer")]
+    pub distributor_count: u32,
+    /// The share of tickets without a channel secret, whose viewers cannot use those distributors.
+    #[serde(default)]
+    pub old_ticket_percent: f64,
     /// The worker threads in each relay process.
     #[serde(default = "get_one", deserialize_with = "deserialize_integer")]
     pub relay_thread_count: u8,

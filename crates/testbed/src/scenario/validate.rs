@@ -42,6 +42,13 @@ pub fn validate_scenario(scenario: &Scenario) -> Result<(), String> {
     let cluster = &scenario.cluster;
     check_range("cluster.relay_count", cluster.relay_count, 1.0, MAX_RELAY_COUNT)?;
     check_range("cluster.roster_count", cluster.roster_count, 1.0, MAX_ROSTER_COUNT)?;
+    check_range(
+        "cluster.distributor_count",
+        cluster.distributor_count,
+        0.0,
+        blindrelay_proto::distribution::MAX_DISTRIBUTOR_COUNT as f64,
+    )?;
+    check_range("cluster.old_ticket_percent", cluster.old_ticket_percent, 0.0, 100.0)?;
     check_range("cluster.relay_thread_count", cluster.relay_thread_count, 1.0, 64.0)?;
     check_range("cluster.zone_count", cluster.zone_count, 0.0, cluster.relay_count.into())?;
     for (name, profile) in &scenario.media {
@@ -173,6 +180,10 @@ fn validate_target(scenario: &Scenario, target: &Target, count: u32) -> Result<(
         Target::RandomRoster | Target::AllRosters => {
             check_range("count", count, 1.0, scenario.cluster.roster_count.into())
         }
+        Target::RandomDistributor | Target::AllDistributors => match scenario.cluster.distributor_count {
+            0 => Err(format!("{target} needs cluster.distributor_count")),
+            distributor_count => check_range("count", count, 1.0, distributor_count.into()),
+        },
         Target::Publisher(name) => check_broadcast_exists(scenario, name).and(check_range("count", count, 1.0, 1.0)),
         Target::RandomViewer => Ok(()),
         Target::RandomCaller => match &scenario.calls {
@@ -197,9 +208,14 @@ fn validate_event(scenario: &Scenario, event: &Event) -> Result<(), String> {
         (Effect::SetLink(name), _) => check_reference("link", name, "link", &scenario.links),
         (Effect::Drain | Effect::Tamper(_), Target::Relay(_)) => Ok(()),
         (Effect::Drain | Effect::Tamper(_), _) => Err("the target must be a relay".to_owned()),
-        (Effect::Rebind, Target::Relay(_) | Target::RandomRoster | Target::AllRosters) => {
-            Err("the target must be a viewer, a caller or a publisher".to_owned())
-        }
+        (
+            Effect::Rebind,
+            Target::Relay(_)
+            | Target::RandomRoster
+            | Target::AllRosters
+            | Target::RandomDistributor
+            | Target::AllDistributors,
+        ) => Err("the target must be a viewer, a caller or a publisher".to_owned()),
         _ => Ok(()),
     }
 }

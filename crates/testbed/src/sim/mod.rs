@@ -36,6 +36,7 @@ Examples:
   blindrelay sim scenarios/far-links.toml --seeds 20    # promises on every seed, bounds on nine of ten
   blindrelay sim --random 2000             # seeds 0 to 1999, on all cores
   blindrelay sim --random 1 --seed 1234    # one schedule again, with its scenario and report
+  blindrelay sim --random 500 --seed 1000000000000      # seeds from 10^12 on have key distributors
 
 Exit codes: 0 if every promise and [expect] line holds, 1 if not, 2 for bad input.";
 

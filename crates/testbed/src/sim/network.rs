@@ -101,7 +101,10 @@ pub(super) struct Port<'a> {
 
 impl Network for Port<'_> {
     fn open(&mut self, socket: SocketId, member: Member) {
-        self.wire.bind_socket((self.process, socket), member, None);
+        // A server's socket is bound when its process starts.
+        if !member.is_server() {
+            self.wire.bind_socket((self.process, socket), member, None);
+        }
     }
 
     fn close(&mut self, socket: SocketId) {

@@ -9,6 +9,8 @@ use rand_chacha::ChaCha8Rng;
 use crate::plan::create_generator;
 use crate::report::{Report, TimelineEntry};
 
+/// The schedules from this seed on have external key distributors.
+const FIRST_DISTRIBUTOR_SEED: u64 = 1_000_000_000_000;
 /// Faults start within this range of seconds. It is short, so that they overlap.
 const FAULT_START_RANGE: std::ops::Range<f64> = 2.0..14.0;
 /// Every client must play again this long after the last fault has ended.
@@ -22,6 +24,7 @@ struct Builder {
     generator: ChaCha8Rng,
     relay_count: u32,
     roster_count: u32,
+    distributor_count: u32,
     has_calls: bool,
     events: String,
     last_end_s: f64,
@@ -57,9 +60,13 @@ impl Builder {
     }
 
     fn draw_target(&mut self) -> String {
-        match self.generator.random_range(0..3) {
+        match self.generator.random_range(0..if self.distributor_count > 0 { 5 } else { 3 }) {
             0 => self.draw_relay_target(),
             1 => self.draw_client_target(),
+            3.. => {
+                let count = self.generator.random_range(1..=self.distributor_count);
+                format!("target = \"distributor:random\", count = {count}")
+            }
             _ => format!("target = \"roster:random\", count = {}", self.generator.random_range(1..=self.roster_count)),
         }
     }
@@ -91,6 +98,8 @@ impl Builder {
                     ", peer = \"relay:ingest\"",
                     ", peer = \"roster:random\"",
                 ]);
+                let is_distributor = self.distributor_count > 0 && self.generator.random_bool(0.3);
+                let peer = if is_distributor { ", peer = \"distributor:all\"" } else { peer };
                 ("partition", format!("{}{peer}, one_way = {}", self.draw_target(), self.choose(&[false, true])))
             }
             8 => ("set_link", format!("{}, link = \"bad\"", self.draw_target())),
@@ -215,8 +224,21 @@ pub fn generate_schedule(seed: u64) -> String {
     let mut generator = create_generator(seed, "random schedule", 0);
     let (relay_count, has_calls) = (generator.random_range(1..=4), generator.random_bool(0.5));
     let roster_count = [1, 3, 3, 5][generator.random_range(0..4)];
-    let mut builder =
-        Builder { generator, relay_count, roster_count, has_calls, events: String::new(), last_end_s: 0.0 };
+    let (distributor_count, distributor_keys) = if seed >= FIRST_DISTRIBUTOR_SEED {
+        let (count, old_percent) = (generator.random_range(1..=4), [0, 0, 30][generator.random_range(0..3)]);
+        (count, format!("distributor_count = {count}\nold_ticket_percent = {old_percent}\n"))
+    } else {
+        (0, String::new())
+    };
+    let mut builder = Builder {
+        generator,
+        relay_count,
+        roster_count,
+        distributor_count,
+        has_calls,
+        events: String::new(),
+        last_end_s: 0.0,
+    };
     let mut damaged_disk_count = 0;
     (0..builder.generator.random_range(1..=6)).for_each(|_| builder.add_fault(&mut damaged_disk_count));
     (0..builder.generator.random_range(1..=4)).for_each(|_| builder.add_churn());
@@ -243,7 +265,7 @@ event = [
 relay_count = {relay_count}
 roster_count = {roster_count}
 relay_thread_count = {relay_thread_count}
-
+{distributor_keys}
 [media.m]
 audio_kbps = 24
 video_kbps = {video_kbps}

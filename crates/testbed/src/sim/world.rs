@@ -84,6 +84,9 @@ impl<'a> World<'a> {
         let topology = Topology {
             relays: (0..cluster.relay_count).map(get_server_address).collect(),
             rosters: (0..cluster.roster_count).map(|index| get_server_address(cluster.relay_count + index)).collect(),
+            distributors: (0..cluster.distributor_count)
+                .map(|index| get_server_address(cluster.relay_count + cluster.roster_count + index))
+                .collect(),
             zone_count: cluster.zone_count,
         };
         let plan = Plan::new(scenario.clone());
@@ -142,8 +145,10 @@ impl<'a> World<'a> {
             .chain(streams.clone().map(Member::Publisher))
             .chain(streams.filter(|stream| context.plan.has_standby(*stream)).map(Member::Standby))
             .for_each(|member| self.start_member(member));
-        let clients =
-            self.create_generator(&Share { clients: Some((0, 1)), streams: Vec::new(), is_standby: false }, 0);
+        let clients = self.create_generator(
+            &Share { clients: Some((0, 1)), streams: Vec::new(), is_standby: false, distributor: None },
+            0,
+        );
         self.insert_process(clients);
 
         let end = context.origin + context.plan.scenario.get_duration();
@@ -255,8 +260,12 @@ impl<'a> World<'a> {
             }
             Member::Publisher(stream) | Member::Standby(stream) => {
                 let is_standby = member == Member::Standby(stream);
-                self.create_generator(&Share { clients: None, streams: vec![stream], is_standby }, instance)
+                self.create_generator(
+                    &Share { clients: None, streams: vec![stream], is_standby, distributor: None },
+                    instance,
+                )
             }
+            Member::Distributor(index) => self.create_generator(&Share::for_distributor(index), instance),
             _ => unreachable!("{member} is not a process"),
         };
         let id = self.insert_process(process);

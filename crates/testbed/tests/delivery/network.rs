@@ -94,8 +94,10 @@ impl Network {
         let mut entropy = Entropy::from_seed(seed);
         let now = Now { instant: Instant::ZERO + Duration::from_secs(100), wall: UnixTime(100) };
         let relays = (1..=relay_count).map(get_address).collect();
-        let deployment =
-            Deployment::new(Topology { relays, rosters: vec![get_address(ROSTER_PORT)], zone_count: 1 }, seed);
+        let deployment = Deployment::new(
+            Topology { relays, rosters: vec![get_address(ROSTER_PORT)], distributors: Vec::new(), zone_count: 1 },
+            seed,
+        );
         let (trust, arrivals) = (&deployment.trust, ArrivalLog::default());
         let start_relay = |index| Impaired::new(create_relay(&deployment, &arrivals, index, now, entropy.fork()), seed);
         let relays = (0..relay_count).map(start_relay).collect();

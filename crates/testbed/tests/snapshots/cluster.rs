@@ -149,7 +149,12 @@ impl Cluster {
     /// Returns a cluster whose frames have flowed for some seconds.
     pub fn start() -> Self {
         let (time_ms, mut entropy) = (100_000, Entropy::from_seed(1));
-        let topology = Topology { relays: vec![get_address(RELAY)], rosters: vec![get_address(ROSTER)], zone_count: 1 };
+        let topology = Topology {
+            relays: vec![get_address(RELAY)],
+            rosters: vec![get_address(ROSTER)],
+            distributors: Vec::new(),
+            zone_count: 1,
+        };
         let (now, deployment) = (get_now(time_ms), Deployment::new(topology, 1));
         let trust = &deployment.trust;
         let relay = RelayConfig {

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use blindrelay_proto::distribution::{Applicant, Clearance};
 use blindrelay_proto::id::{hash_parts, truncate};
 use blindrelay_proto::key_update::NodeName;
-use blindrelay_proto::{Instant, KeyCursor, Now, Route, Serial, SubscriberId, Trust, codec};
+use blindrelay_proto::{Instant, KeyCursor, Now, Route, Trust, codec};
 use bytes::Bytes;
 
 use super::Distributor;
@@ -28,6 +29,8 @@ const MIN_QUEUE_DELAY: Duration = Duration::from_millis(150);
 pub struct Admission {
     /// Since when the viewer's device has been a member, if it handshakes again.
     pub member_since: Option<Instant>,
+    /// Whether the viewer has been running for a while, by its own statement.
+    pub is_continuing: bool,
     /// Whether an earlier run of the viewer may have accepted every keyframe so far.
     pub may_refuse_keyframe: bool,
 }
@@ -89,6 +92,9 @@ impl Distributor {
     /// Queues a finished job for `poll_reply`.
     pub fn handle_job_result(&mut self, result: HandshakeResult) {
         match result.handshake {
+            _ if result.origin != (self.header.channel, self.header.incarnation) => {
+                self.output.counters.increment(SignalError::UnknownIncarnation)
+            }
             Some(handshake) => self.finished_handshakes.push_back((result.hello_id, handshake)),
             None => {
                 self.hellos.finish_running(&result.hello_id);
@@ -98,17 +104,19 @@ impl Distributor {
     }
 
     /// Admits or refuses the viewer of the oldest finished job, and returns the reply with its route.
-    /// The job waits until `is_covered` holds for its ticket. `grant_keys` supplies the published secrets of a grant.
+    /// The job waits while `check` is pending for it. `grant_keys` supplies the published secrets of a grant.
     pub(in crate::broadcast) fn poll_reply(
         &mut self,
         now: Now,
-        mut is_covered: impl FnMut(SubscriberId, Serial) -> bool,
+        mut check: impl FnMut(&Applicant) -> Clearance,
         mut grant_keys: impl FnMut(Admission) -> GrantedKeys,
     ) -> Option<(Route, Bytes)> {
         // A ticket may have been removed since a stale view, so its handshake waits like the frames do.
         while self.generation > 0 && self.is_view_fresh(now.instant) && self.tree.can_insert() {
-            let ticket = self.finished_handshakes.front()?.1.ticket.and_then(|ticket| self.check_ticket(now, ticket));
-            if ticket.is_ok_and(|ticket| !is_covered(ticket.subscriber, ticket.serial)) {
+            let (hello_id, handshake) = self.finished_handshakes.front()?;
+            let ticket = handshake.ticket.and_then(|ticket| self.check_ticket(now, ticket));
+            let clearance = ticket.map(|ticket| check(&ticket.create_applicant(*hello_id)));
+            if clearance == Ok(Clearance::Pending) {
                 return None;
             }
             if let Ok(ticket) = ticket
@@ -117,7 +125,9 @@ impl Distributor {
                 self.hold_resuming_handshake(now.instant, ticket);
                 continue;
             }
-            if ticket.is_ok_and(|ticket| !self.check_earlier_runs(now.instant, ticket)) {
+            if ticket.is_ok_and(|ticket| {
+                !self.check_earlier_runs(now.instant, ticket, clearance == Ok(Clearance::Exclusive))
+            }) {
                 continue;
             }
             let (hello_id, handshake) = self.finished_handshakes.pop_front()?;
@@ -212,7 +222,11 @@ impl Distributor {
             cursor: KeyCursor { incarnation: self.header.incarnation.number, leaf, next_generation },
             timestamp_ms: self.get_timestamp_ms(now),
             first_timestamp_ms,
-            epochs: grant_keys(Admission { member_since, may_refuse_keyframe }),
+            keys: grant_keys(Admission {
+                member_since,
+                is_continuing: ticket.earlier_run == EarlierRun::Absent,
+                may_refuse_keyframe,
+            }),
         }
     }
 

@@ -131,14 +131,19 @@ impl Distributor {
     }
 
     /// Sets `first_timestamp_ms` of the oldest finished handshake, whose valid ticket is `ticket`. Returns false if
-    /// the handshake has left the queue instead, to wait for the subscriber's other devices.
-    pub(super) fn check_earlier_runs(&mut self, now: Instant, ticket: VerifiedTicket) -> bool {
+    /// the handshake has left the queue instead, to wait for the subscriber's other devices. Unless the subscriber's claim
+    /// `is_exclusive`, an earlier run may have been at another distributor until `now`.
+    pub(super) fn check_earlier_runs(&mut self, now: Instant, ticket: VerifiedTicket, is_exclusive: bool) -> bool {
         let is_unchecked = |(_, handshake): &mut (_, Box<FinishedHandshake>)| {
-            matches!(ticket.earlier_run, EarlierRun::Unknown | EarlierRun::Exited { .. })
-                && handshake.first_timestamp_ms.is_none()
+            ticket.earlier_run.needs_bound() && handshake.first_timestamp_ms.is_none()
         };
-        let Some((hello_id, handshake)) = self.finished_handshakes.pop_front_if(is_unchecked) else { return true };
+        let Some((hello_id, mut handshake)) = self.finished_handshakes.pop_front_if(is_unchecked) else { return true };
         self.record_reported_exit(now, &ticket);
+        if !is_exclusive {
+            handshake.first_timestamp_ms = Some(self.get_timestamp_ms(now) + 1);
+            self.finished_handshakes.push_front((hello_id, handshake));
+            return true;
+        }
         let timeout = iter_awaited_sessions(&self.sessions, &ticket, now)
             .map(|session| session.round_trip.map_or(MAX_PING_TIMEOUT, |round_trip| round_trip + PING_TIMEOUT_MARGIN))
             .fold(Duration::ZERO, Duration::max);

@@ -1,9 +1,10 @@
 //! The expensive part of an admission: the Noise handshake and the ticket's signatures.
 
+use blindrelay_proto::distribution::Applicant;
 use blindrelay_proto::noise::{Handshake, Pattern};
 use blindrelay_proto::{
-    Credential, Delegated, Entropy, ExchangeKey, Identity, Serial, Signed, StreamHeader, SubscriberId, Trust, UnixTime,
-    VerifyingKey, codec,
+    Credential, Delegated, Entropy, ExchangeKey, Identity, Incarnation, Serial, Signed, StreamHeader, StreamId,
+    SubscriberId, Trust, UnixTime, VerifyingKey, codec,
 };
 
 use crate::broadcast::signal::{EarlierRun, JoinRequest, Refusal, ViewerSignal, derive_leaf_key, encode_prologue};
@@ -28,6 +29,7 @@ pub struct HandshakeJob {
 /// The outcome of a [`HandshakeJob`], for [`handle_job_result`](super::Distributor::handle_job_result).
 pub struct HandshakeResult {
     pub(super) hello_id: HelloId,
+    pub(super) origin: (StreamId, Incarnation),
     /// `None` if the message was not authentic.
     pub(super) handshake: Option<Box<FinishedHandshake>>,
 }
@@ -57,18 +59,29 @@ pub struct VerifiedTicket {
     pub earlier_run: EarlierRun,
 }
 
+impl VerifiedTicket {
+    pub fn create_applicant(&self, hello_id: HelloId) -> Applicant {
+        Applicant { subscriber: self.subscriber, serial: self.serial, hello_id }
+    }
+}
+
 impl HandshakeResult {
-    /// Returns the subscriber and serial of the ticket, if its signatures verified.
-    pub fn get_subscriber(&self) -> Option<(SubscriberId, Serial)> {
-        let ticket = self.handshake.as_ref()?.ticket.ok()?;
-        Some((ticket.subscriber, ticket.serial))
+    /// Returns the stream whose hello it answers.
+    pub fn stream(&self) -> StreamId {
+        self.origin.0
+    }
+
+    /// Returns what to ask the roster, if the signatures of the ticket verified.
+    pub fn get_applicant(&self) -> Option<Applicant> {
+        Some(self.handshake.as_ref()?.ticket.ok()?.create_applicant(self.hello_id))
     }
 }
 
 impl HandshakeJob {
     /// Performs five X25519 operations and verifies the ticket.
     pub fn run(mut self) -> HandshakeResult {
-        HandshakeResult { hello_id: self.hello_id, handshake: self.respond().map(Box::new) }
+        let origin = (self.header.channel, self.header.incarnation);
+        HandshakeResult { hello_id: self.hello_id, origin, handshake: self.respond().map(Box::new) }
     }
 
     fn respond(&mut self) -> Option<FinishedHandshake> {
@@ -91,7 +104,7 @@ impl HandshakeJob {
         issuer: Signed<Credential>,
         peer_key: ExchangeKey,
     ) -> Result<VerifiedTicket, Refusal> {
-        let record = request.ticket.expand(self.header.channel, peer_key);
+        let record = request.ticket.expand(self.header.get_ticket_channel(), peer_key);
         let delegated = Delegated { credential: issuer, record };
         let ticket = self.trust.verify(&delegated, self.wall)?;
         let credential = delegated.credential.get_unverified();

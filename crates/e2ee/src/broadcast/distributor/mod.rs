@@ -16,6 +16,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use blindrelay_proto::bundle::Heartbeat;
+use blindrelay_proto::distribution::ShareLabel;
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{
     Counters, Entropy, Identity, Instant, KeyUpdate, Now, Route, Serial, StreamHeader, SubscriberId, VerifyingKey,
@@ -23,6 +24,7 @@ use blindrelay_proto::{
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 
+pub use self::admission::Admission;
 use self::earlier_runs::EarlierRuns;
 use self::handshake::{FinishedHandshake, HelloId};
 pub use self::handshake::{HandshakeJob, HandshakeResult};
@@ -30,7 +32,7 @@ use self::hello_table::HelloTable;
 use self::membership::ProbeRound;
 use self::relay_wait::RelayWait;
 use self::sessions::SessionTable;
-use self::tree::KeyTree;
+use self::tree::{Commit, KeyTree};
 use super::limits::VALIDITY;
 use super::signal::{Refusal, ViewerSignal};
 use crate::audit::{Auditor, Scope};
@@ -148,6 +150,23 @@ impl Distributor {
         self.generation
     }
 
+    pub(super) fn stored_generation(&self) -> u64 {
+        self.stored_generation
+    }
+
+    pub(super) fn view_time(&self) -> Option<Instant> {
+        self.view_time
+    }
+
+    pub(super) fn has_members(&self) -> bool {
+        self.sessions.get_confirmed_count() + self.sessions.get_unconfirmed_count() > 0
+    }
+
+    /// Returns whether a device of `subscriber` has a session.
+    pub fn has_session(&self, subscriber: &SubscriberId) -> bool {
+        self.sessions.iter_subscriber(subscriber).next().is_some()
+    }
+
     fn get_timestamp_ms(&self, now: Instant) -> u64 {
         (now - self.started_at).as_millis() as u64
     }
@@ -213,10 +232,40 @@ impl Distributor {
 
     /// Commits the changes of the key tree, and queues the update that gives `secret` to its members.
     pub(super) fn publish_secret(&mut self, now: Instant, secret: &SecretKey) -> Publication {
+        let commit = self.commit_tree(now, secret);
+        self.queue_update(&commit, None, secret)
+    }
+
+    /// Like `publish_secret`, for the `share` with `label`. Returns false if that must wait for a relay's acknowledgement.
+    ///
+    /// The sender may use a share whatever this distributor does, so it follows only the commit of the last eviction.
+    pub(super) fn publish_share(&mut self, now: Instant, label: ShareLabel, share: &SecretKey) -> bool {
+        while self.can_publish() {
+            let commit = self.commit_tree(now, share);
+            if commit.is_complete {
+                self.queue_update(&commit, Some(label), share);
+                return true;
+            }
+            let filler = SecretKey::new(self.entropy.generate_array());
+            self.queue_update(&commit, None, &filler);
+        }
+        false
+    }
+
+    /// Publishes the changes of the key tree without a share.
+    pub(super) fn publish_tree(&mut self, now: Instant) {
+        let filler = SecretKey::new(self.entropy.generate_array());
+        self.publish_secret(now, &filler);
+    }
+
+    fn commit_tree(&mut self, now: Instant, secret: &SecretKey) -> Commit {
         self.generation += 1;
         self.last_update_at = now;
-        let commit = self.tree.commit(self.generation, secret, &mut self.entropy, &self.auditor);
-        let update = commit.sign_update(self.auditor.scope, self.generation, secret, &self.identity);
+        self.tree.commit(self.generation, secret, &mut self.entropy, &self.auditor)
+    }
+
+    fn queue_update(&mut self, commit: &Commit, label: Option<ShareLabel>, secret: &SecretKey) -> Publication {
+        let update = commit.sign_update(self.auditor.scope, self.generation, label, secret, &self.identity);
         if let Some(key_log) = &self.auditor.key_log {
             key_log.log_key_update(&self.header, &update);
         }
@@ -258,7 +307,7 @@ impl Distributor {
             timestamp_ms: self.get_timestamp_ms(now.instant),
             pause_time: (!self.is_view_fresh(now.instant)).then_some(now.wall),
             admission_delay_ms: self.get_admission_delay(now).as_millis().try_into().unwrap_or(u32::MAX),
-            has_ended: false,
+            ..Heartbeat::default()
         }
     }
 

@@ -3,9 +3,11 @@
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 
+use blindrelay_proto::distribution::ShareLabel;
+use blindrelay_proto::identity::derive_secret;
 use blindrelay_proto::key_update::{LEAF_INDEX_BITS, NodeName, UpdateBody, WrappedKey, iterate_children};
 use blindrelay_proto::{Entropy, Identity, KeyUpdate};
-use zeroize::Zeroize;
+use zeroize::{Zeroize, Zeroizing};
 
 use crate::audit::{Auditor, Scope, SecretName};
 use crate::broadcast::signal::{COMMITMENT_CONTEXT, encode_commitment};
@@ -42,20 +44,28 @@ pub struct Commit {
     pub height: u8,
     pub masks: Vec<u8>,
     pub wraps: Vec<WrappedKey>,
-    pub wrapped_secret: WrappedKey,
+    root_key: SecretKey,
     pub evicted_leaves: Vec<u32>,
-    /// False if evictions remain for the next commit, so that evicted members can still unwrap this secret.
+    /// False if evictions remain for the next commit, so that evicted members can still unwrap the root key.
     pub is_complete: bool,
 }
 
 impl Commit {
-    /// Returns the key update of `generation`, with a commitment to its `secret`.
-    pub fn sign_update(&self, scope: Scope, generation: u64, secret: &SecretKey, identity: &Identity) -> KeyUpdate {
+    /// Returns the key update of `generation`, which wraps `secret` under the root and commits to it.
+    pub fn sign_update(
+        &self,
+        scope: Scope,
+        generation: u64,
+        label: Option<ShareLabel>,
+        secret: &SecretKey,
+        identity: &Identity,
+    ) -> KeyUpdate {
         let body = UpdateBody {
             generation,
+            label,
             height: self.height,
-            commitment: identity.sign(COMMITMENT_CONTEXT, &[&encode_commitment(scope, generation, secret)]),
-            wrapped_secret: self.wrapped_secret,
+            commitment: identity.sign(COMMITMENT_CONTEXT, &[&encode_commitment(scope, generation, label, secret)]),
+            wrapped_secret: wrap_key(&self.root_key, secret),
             evicted_leaves: self.evicted_leaves.clone(),
             masks: &self.masks,
             wraps: self.wraps.as_flattened(),
@@ -77,6 +87,8 @@ pub struct KeyTree {
     evicted_leaves: VecDeque<u32>,
     changed_node_count: usize,
     insertion_node_count: usize,
+    /// A hash of every insertion, removal and commit so far.
+    seed: Zeroizing<[u8; 32]>,
 }
 
 impl KeyTree {
@@ -89,11 +101,16 @@ impl KeyTree {
             evicted_leaves: VecDeque::new(),
             changed_node_count: 0,
             insertion_node_count: 0,
+            seed: Zeroizing::default(),
         }
     }
 
     pub fn get_height(&self) -> u8 {
         self.levels.len() as u8 - 1
+    }
+
+    fn mix_seed(&mut self, input: &[u8]) {
+        self.seed = derive_secret(&Zeroizing::new([&self.seed[..], input].concat()), "blindrelay tree seed");
     }
 
     fn get_node(&mut self, name: NodeName) -> &mut Node {
@@ -132,6 +149,7 @@ impl KeyTree {
     ///
     /// A leaf that was just vacated is preferred, because its path changes anyway.
     pub fn insert(&mut self, key: &SecretKey) -> u32 {
+        self.mix_seed(&**key);
         let vacated_index = self.vacated_indices.pop_front();
         let index = vacated_index.or_else(|| Some(self.free_indices.pop()?.0)).unwrap_or_else(|| self.append_leaf());
         let previous_count = self.changed_node_count;
@@ -156,6 +174,7 @@ impl KeyTree {
 
     /// Evicts the member with the leaf ID `leaf`, as of the next complete commit.
     pub fn remove(&mut self, leaf: u32) {
+        self.mix_seed(&leaf.to_be_bytes());
         let name = NodeName::on_path(leaf, 0);
         let node = self.get_node(name);
         *node = Node { reuse_count: node.reuse_count.wrapping_add(1), ..Node::default() };
@@ -163,8 +182,13 @@ impl KeyTree {
         self.evicted_leaves.push_back(leaf);
     }
 
-    /// Gives the root and every node on a changed path a random key, and wraps `secret` under the root.
+    /// Gives the root and every node on a changed path a new key.
+    ///
+    /// A restored memory snapshot may repeat the output of `entropy`. So the keys also depend on all earlier changes, and
+    /// on the `secret` that the update will carry.
     pub fn commit(&mut self, generation: u64, secret: &SecretKey, entropy: &mut Entropy, auditor: &Auditor) -> Commit {
+        self.mix_seed(&*SecretKey::new(entropy.generate_array()));
+        self.mix_seed(&**secret);
         let root = NodeName { height: self.get_height(), index: 0 };
         self.mark_path(0, root.height);
         while self.changed_node_count < MAX_CHANGED_NODE_COUNT
@@ -184,15 +208,18 @@ impl KeyTree {
         // Children come before their parents, whose occupancy depends on theirs.
         for &name in changed_nodes.iter().rev() {
             let is_occupied = self.compute_mask(name) != 0;
+            let input = Zeroizing::new([&self.seed[..], &[name.height], &name.index.to_be_bytes()].concat());
             let node = self.get_node(name);
             node.is_occupied = is_occupied;
             if is_occupied || name == root {
-                entropy.fill(&mut *node.key);
+                node.key = derive_secret(&input, "blindrelay tree key");
                 auditor.log_secret(SecretName::Tree { node: name, generation }, &*node.key);
             } else {
                 node.key.zeroize();
             }
         }
+        // The seed that stays in memory must not give these keys.
+        self.mix_seed(&[]);
 
         let (mut masks, mut wraps) = (Vec::new(), Vec::with_capacity(4 * changed_nodes.len()));
         for &name in &changed_nodes {
@@ -211,7 +238,7 @@ impl KeyTree {
             height: root.height,
             masks,
             wraps,
-            wrapped_secret: wrap_key(&self.get_node(root).key, secret),
+            root_key: self.get_node(root).key.clone(),
             evicted_leaves: self.take_evicted_leaves(),
             is_complete: self.vacated_indices.is_empty(),
         }

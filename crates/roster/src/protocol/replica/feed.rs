@@ -4,16 +4,24 @@
 //! the feed is empty. A subscriber's stored serial enters the feed when the coverage begins, and whenever it rises. So
 //! neither a long history nor a bulk removal of other subscribers delays the revocations that a publisher waits for.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use blindrelay_proto::distribution::ClaimTag;
 use blindrelay_proto::{Instant, StreamId, SubscriberId};
 
 use super::table::Table;
-use crate::message::{BootId, Coverage, FeedId, FeedPage, FeedRequest, Lookups, Prefix, Revocation};
+use crate::message::{
+    BootId, CLAIM_LIFETIME, ClaimChange, ClaimReport, Coverage, FeedId, FeedPage, FeedRequest, Lookups, Prefix,
+    Revocation,
+};
 
 /// Beyond this count, the channel's feed that was probed least recently is discarded.
-const MAX_CHANNEL_FEED_COUNT: usize = 8;
+const MAX_CHANNEL_FEED_COUNT: usize = 64;
+/// A feed with more claims counts as if it had claimed every subscriber.
+const MAX_CLAIM_COUNT: usize = 1 << 20;
+/// A report that would list more shared claims calls none exclusive, so that it fits a datagram.
+const MAX_SHARED_CLAIM_COUNT: usize = 8;
 /// A feed that is not probed for this long is discarded.
 const FEED_TIMEOUT: Duration = Duration::from_secs(60);
 /// A feed whose queue reaches this length is discarded, whatever it contains.
@@ -59,6 +67,9 @@ struct Feed {
     max_backlog: u64,
     prefixes: PrefixSet,
     lookup_count: u64,
+    /// `None` once they have exceeded `MAX_CLAIM_COUNT`.
+    claims: Option<BTreeSet<ClaimTag>>,
+    report: ClaimReport,
     /// The feed covers the IDs below this one, or all IDs if it is `None`.
     history_end: Option<SubscriberId>,
     /// The revocations that are not acknowledged, of which the first has the index `queue_start`.
@@ -92,9 +103,10 @@ impl Feed {
         self.queue_start += count;
     }
 
-    fn add_lookups(&mut self, table: &Table, channel: &StreamId, lookups: &Lookups) {
+    /// Returns whether the feed has accepted `lookups`.
+    fn add_lookups(&mut self, table: &Table, channel: &StreamId, lookups: &Lookups) -> bool {
         if !(lookups.start..lookups.end).contains(&self.lookup_count) || self.queue.len() >= LOOKUP_QUEUE_LIMIT {
-            return;
+            return false;
         }
         self.lookup_count = lookups.end;
         for &prefix in &lookups.prefixes {
@@ -111,6 +123,7 @@ impl Feed {
                 self.queue.extend(table.iterate_revocations(channel, first..=last));
             }
         }
+        true
     }
 
     fn extend_history(&mut self, table: &Table, channel: &StreamId, revocation_count: usize) {
@@ -129,21 +142,70 @@ pub struct Feeds {
     /// The feeds of each channel, with the most recently probed one last.
     channels: BTreeMap<StreamId, Vec<Feed>>,
     created_count: u64,
+    /// The latest time at which a feed that this node no longer has may have been probed. `None` stands for the present.
+    lost_feed_time: Option<Instant>,
 }
 
 impl Feeds {
     pub fn new(boot: BootId, limits: HistoryLimits) -> Self {
-        Self { boot, limits, channels: BTreeMap::new(), created_count: 0 }
+        Self { boot, limits, channels: BTreeMap::new(), created_count: 0, lost_feed_time: None }
     }
 
     /// Reports revoked serials of `channel` that rose.
     pub fn push_revocations(&mut self, channel: &StreamId, revocations: &[Revocation]) {
         if let Some(feeds) = self.channels.get_mut(channel) {
-            feeds.retain_mut(|feed| feed.push_revocations(revocations));
+            let overflowed: Vec<_> = feeds.extract_if(.., |feed| !feed.push_revocations(revocations)).collect();
+            overflowed.into_iter().for_each(|feed| self.discard_feed(feed));
         }
     }
 
+    fn discard_feed(&mut self, feed: Feed) {
+        if feed.report.state.is_some() {
+            self.lost_feed_time = self.lost_feed_time.map(|time| time.max(feed.probe_time));
+        }
+    }
+
+    /// Returns the tags that `changes` insert and a stored feed of `channel` has, or `None` if a lost feed may have had any.
+    fn find_shared_tags(&self, now: Instant, channel: &StreamId, changes: &[ClaimChange]) -> Option<Vec<ClaimTag>> {
+        self.lost_feed_time.filter(|time| now >= *time + CLAIM_LIFETIME)?;
+        let feeds = self.channels.get(channel).into_iter().flatten();
+        let recent_claims =
+            feeds.filter(|feed| now < feed.probe_time + CLAIM_LIFETIME).map(|feed| feed.claims.as_ref());
+        let find_shared_tag = |change: &ClaimChange| match change {
+            ClaimChange::Insert(tag) if recent_claims.clone().any(|it| it.is_none_or(|it| it.contains(tag))) => {
+                Some(*tag)
+            }
+            _ => None,
+        };
+        Some(changes.iter().filter_map(find_shared_tag).collect())
+    }
+
+    /// Adds the lookups and claims of `request` to `feed`, which is not among the stored feeds.
+    fn apply_request(&self, now: Instant, table: &Table, channel: &StreamId, feed: &mut Feed, request: &FeedRequest) {
+        let FeedRequest { lookups, claims, .. } = request;
+        let is_applicable = claims.as_ref().is_none_or(|claims| {
+            claims.base == feed.report.state && (!claims.omits_prefixes || feed.history_end.is_none())
+        });
+        let is_accepted = is_applicable && feed.add_lookups(table, channel, lookups);
+        let Some(claims) = claims.as_ref().filter(|_| is_accepted) else { return };
+        if let Some(tags) = &mut feed.claims {
+            for change in &claims.changes {
+                match change {
+                    ClaimChange::Insert(tag) => tags.insert(*tag),
+                    ClaimChange::Release(tag) => tags.remove(tag),
+                };
+            }
+        }
+        feed.claims.take_if(|tags| tags.len() > MAX_CLAIM_COUNT);
+        let shared = self.find_shared_tags(now, channel, &claims.changes);
+        let shared = shared.filter(|shared| shared.len() <= MAX_SHARED_CLAIM_COUNT);
+        feed.report.state = Some(claims.state);
+        feed.report.start = if shared.is_some() { lookups.start } else { lookups.end };
+        feed.report.shared = shared.unwrap_or_default();
+    }
+
     pub fn discard_idle_feeds(&mut self, now: Instant) {
+        self.lost_feed_time.get_or_insert(now);
         self.channels.retain(|_, feeds| {
             feeds.retain(|feed| now < feed.probe_time + FEED_TIMEOUT);
             !feeds.is_empty()
@@ -165,6 +227,8 @@ impl Feeds {
             max_backlog: 0,
             prefixes: PrefixSet::default(),
             lookup_count: 0,
+            claims: Some(BTreeSet::new()),
+            report: ClaimReport::default(),
             history_end: Some(SubscriberId([0; 16])),
             queue: VecDeque::new(),
             queue_start: 0,
@@ -184,29 +248,39 @@ impl Feeds {
         request: &FeedRequest,
         max_count: usize,
     ) -> FeedPage {
-        let feed = self.take_feed(channel, request.watcher).filter(|feed| Some(feed.id) != request.rejected_feed);
+        let mut feed = self.take_feed(channel, request.watcher);
+        if let Some(rejected) = feed.take_if(|feed| Some(feed.id) == request.rejected_feed) {
+            self.discard_feed(rejected);
+        }
         let mut feed = feed.unwrap_or_else(|| self.create_feed(table, channel, request.watcher));
         feed.probe_time = now;
         feed.max_backlog = request.max_backlog;
         if let Some((_, received_count)) = request.acknowledgement.filter(|(id, _)| *id == feed.id) {
             feed.handle_acknowledgement(received_count);
         }
-        feed.add_lookups(table, channel, &request.lookups);
+        self.apply_request(now, table, channel, &mut feed, request);
         if feed.queue.is_empty() {
             feed.extend_history(table, channel, self.limits.page_count);
         }
+        feed.report.covers_all = feed.history_end.is_none();
         let page = FeedPage {
             feed: feed.id,
             start: feed.queue_start,
             length: feed.queue_start + feed.queue.len() as u64,
-            coverage: if feed.history_end.is_none() { Coverage::All } else { Coverage::Lookups(feed.lookup_count) },
+            coverage: if feed.history_end.is_none() && request.claims.is_none() {
+                Coverage::All
+            } else {
+                Coverage::Lookups(feed.lookup_count)
+            },
             revocations: feed.queue.iter().take(max_count).copied().collect(),
+            claims: request.claims.is_some().then(|| feed.report.clone()),
         };
         let feeds = self.channels.entry(*channel).or_default();
-        if feeds.len() == MAX_CHANNEL_FEED_COUNT {
-            feeds.remove(0);
-        }
         feeds.push(feed);
+        if feeds.len() > MAX_CHANNEL_FEED_COUNT {
+            let oldest = feeds.remove(0);
+            self.discard_feed(oldest);
+        }
         page
     }
 }

@@ -16,6 +16,7 @@ use slab::Slab;
 
 use super::administrator::Administrator;
 use super::client::{Client, Exit, Shared, Task};
+use super::distributor::Distributor;
 use super::faults::Edge;
 use super::party::{LISTENER_LEAD, Party};
 use super::publisher::Publisher;
@@ -112,10 +113,11 @@ impl Generator {
         let has_removals = share.select_items(&plan.viewers).any(|(_, viewer)| viewer.is_removed());
         let administrator = share.clients.filter(|_| has_removals).map(|(residue, _)| Member::Administrator(residue));
         let create_member = if share.is_standby { Member::Standby } else { Member::Publisher };
-        let publishers = share.streams.iter().copied().map(create_member);
+        let processes =
+            share.streams.iter().copied().map(create_member).chain(share.distributor.map(Member::Distributor));
         // The first publisher takes the channel during the warm-up.
         let start = if share.is_standby { context.origin } else { Instant::ZERO };
-        for member in publishers.clone().chain(administrator) {
+        for member in processes.clone().chain(administrator) {
             shared.schedule_task(start, Task::Start(member));
         }
         for (index, viewer) in share.select_items(&plan.viewers) {
@@ -135,7 +137,7 @@ impl Generator {
             max_lookahead: Duration::ZERO,
             outbox: Outbox::default(),
             administrator,
-            instances: publishers.map(|member| (member, instance)).collect(),
+            instances: processes.map(|member| (member, instance)).collect(),
             rejoin_interval: removal_count.div_ceil(REJOINING_VIEWER_COUNT).max(1),
             expired_removal_count: 0,
             rejoining_viewers: Vec::new(),
@@ -192,9 +194,9 @@ impl Generator {
         self.shared.jobs.pop_front()
     }
 
-    /// Gives the result of a job to the publisher of `stream`.
+    /// Gives the result of a job to the publisher of `stream`, or to the distributor with that index.
     pub fn handle_job_result(&mut self, now: Now, stream: u32, result: HandshakeResult) {
-        let members = [Member::Publisher(stream), Member::Standby(stream)];
+        let members = [Member::Publisher(stream), Member::Standby(stream), Member::Distributor(stream)];
         if let Some(&socket) = members.iter().find_map(|member| self.sockets.get(member)) {
             self.slots[socket].client.handle_job_result(now, result);
             self.set_timer(socket, now.instant);
@@ -347,6 +349,7 @@ impl Generator {
                     Member::Publisher(stream) | Member::Standby(stream) => {
                         Box::new(Publisher::new(shared, now, member, stream, instance))
                     }
+                    Member::Distributor(index) => Box::new(Distributor::new(shared, now, index, instance)),
                     Member::Administrator(index) => Box::new(Administrator::new(shared, now, index)),
                     Member::Relay(_) | Member::Roster(_) => unreachable!("{member} is not a client"),
                 };

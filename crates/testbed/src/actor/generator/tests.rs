@@ -107,10 +107,14 @@ impl Network for MockNetwork {
 /// Returns what the client received and what it sent in 9 s with a fault of `effect`, and how often its socket was read.
 fn run_echo_client(has_lookahead: bool, effect: Effect) -> (Trace, Trace, usize) {
     let plan = Plan::new(Scenario::parse(SCENARIO).unwrap());
-    let topology =
-        Topology { relays: vec![get_relay_address()], rosters: vec![([10, 0, 0, 2], 1).into()], zone_count: 1 };
+    let topology = Topology {
+        relays: vec![get_relay_address()],
+        rosters: vec![([10, 0, 0, 2], 1).into()],
+        distributors: Vec::new(),
+        zone_count: 1,
+    };
     let deployment = Deployment::new(topology, 1);
-    let share = Share { clients: None, streams: Vec::new(), is_standby: false };
+    let share = Share { clients: None, streams: Vec::new(), is_standby: false, distributor: None };
     let credentials = Credentials::prepare(&plan, &deployment, &share, Entropy::from_seed(1));
     let context = Arc::new(Context {
         plan,

@@ -19,7 +19,9 @@ impl Attempt {
     pub fn get_wait_kind(&self) -> WaitKind {
         match self.interruption {
             Interruption::PublisherRestart { .. } => WaitKind::Readmission,
-            Interruption::RelayFault { .. } | Interruption::Rebind => WaitKind::Resumption,
+            Interruption::RelayFault { .. } | Interruption::DistributorFault | Interruption::Rebind => {
+                WaitKind::Resumption
+            }
         }
     }
 }

@@ -46,15 +46,16 @@ impl Fixture {
         let generation = self.updates.len() as u64 + 1;
         let secret = SecretKey::new(self.entropy.generate_array());
         let commit = self.tree.commit(generation, &secret, &mut self.entropy, &AUDITOR);
-        let bytes = commit.sign_update(SCOPE, generation, &secret, &self.identity).bytes().clone();
+        let bytes = commit.sign_update(SCOPE, generation, None, &secret, &self.identity).bytes().clone();
         assert!(bytes.len() <= MAX_UPDATE_LENGTH);
         let incarnation = Incarnation { number: 1, signing_key: self.identity.public().signing };
         let update = KeyUpdate::verify(bytes, &SCOPE.stream, &incarnation).unwrap();
         for member in members {
             let leaf = member.path.cursor.leaf;
             assert!(!update.is_evicted(leaf));
-            let epoch = member.path.apply_slice(&decode_slice(&update.slice(leaf)).unwrap(), None, &AUDITOR).unwrap();
-            assert_eq!(epoch.base_key.as_bytes(), *secret);
+            let unwrapped =
+                member.path.apply_slice(&decode_slice(&update.slice(leaf)).unwrap(), None, &AUDITOR).unwrap();
+            assert_eq!(unwrapped.secret, secret);
             member.expected_generations.insert(generation);
         }
         self.updates.push(update);

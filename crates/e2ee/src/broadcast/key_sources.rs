@@ -1,0 +1,356 @@
+//! A viewer's choice among the distributors of a broadcast.
+//!
+//! Its **sources** are its three best external distributors, and then the embedded one. It opens them in that order
+//! while bundles arrive without new generations, and leaves the worse ones as soon as a better one delivers. So the
+//! devices of a ticket meet at one distributor, and the publisher serves only those that nobody else can.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use blindrelay_proto::distribution::ShareLabel;
+use blindrelay_proto::key_update::KeySlice;
+use blindrelay_proto::time::{MAX_CLOCK_RATE, MIN_CLOCK_RATE};
+use blindrelay_proto::{Bundle, Delegated, DistributorId, Instant, KeyCursor, Now, StreamHeader, Trust};
+
+use super::context::{Context, KeyStreamRequest};
+use super::offer::SHARE_LIFETIME;
+use super::path::SliceError;
+use super::session::{Session, SessionEvent};
+use super::signal::{Grant, GrantedKeys, PublisherSignal, Refusal, ViewerMessage};
+use crate::output::SignalError;
+use crate::wrap::SecretKey;
+
+/// The second source is opened after this much time with bundles and without a new generation. A generation comes every
+/// 500 ms, and the last one lasts for about 2.3 s.
+const SOURCE_TIMEOUT: Duration = Duration::from_millis(1200);
+/// The timeout grows by this much with each further open source.
+const SOURCE_TIMEOUT_INCREMENT: Duration = Duration::from_millis(600);
+/// A longer time between two bundles is a fault of the relay or the publisher, and counts only this much.
+const MAX_BUNDLE_GAP: Duration = Duration::from_millis(300);
+/// Relays' reports of a stall open at most one source in this time.
+const STALL_HINT_INTERVAL: Duration = Duration::from_millis(250);
+/// The viewers that return to a distributor spread their hellos over this many milliseconds.
+const RETURN_PERIOD_MS: u64 = 10_000;
+/// The most shares that wait for their incarnation's header and clock proof.
+const MAX_SHARE_COUNT: usize = 128;
+
+/// An external distributor whose key stream is open.
+struct Source {
+    id: DistributorId,
+    /// The verified header of its newest incarnation, and the session with that.
+    incarnation: Option<Box<(Delegated<StreamHeader>, Session)>>,
+    /// Whether the relay states that the key stream does not arrive.
+    is_stalled: bool,
+    /// Whether the publisher states that this distributor stores no generations.
+    is_silent: bool,
+}
+
+impl Source {
+    fn session(&self) -> Option<&Session> {
+        self.incarnation.as_deref().map(|(_, session)| session)
+    }
+
+    fn session_mut(&mut self) -> Option<&mut Session> {
+        self.incarnation.as_deref_mut().map(|(_, session)| session)
+    }
+
+    fn get_cursor(&self) -> Option<KeyCursor> {
+        self.session()?.get_cursor()
+    }
+
+    fn close(mut self, now: Instant, context: &mut Context) {
+        if let Some(session) = self.session_mut() {
+            session.send_message(now, &ViewerMessage::Leave, context);
+        }
+        context.push_request(self.id, KeyStreamRequest::Close);
+    }
+}
+
+#[derive(Default)]
+pub struct KeySources {
+    /// The external distributors, best first. The embedded one has the rank after them.
+    ranking: Vec<DistributorId>,
+    /// The first of `ranking`.
+    sources: Vec<Source>,
+    /// Whether all external sources are open and have failed.
+    has_exhausted_ranking: bool,
+    /// The rank of the source that has last delivered the newest generation.
+    current_rank: usize,
+    /// The followed incarnation of the publisher, and the newest generation that a source has delivered of it.
+    newest: Option<ShareLabel>,
+    /// For how long bundles have arrived since that delivery, or since the last source was opened.
+    wait: Duration,
+    last_bundle_at: Option<Instant>,
+    next_hint_time: Instant,
+    /// The shares that no subscription has taken, with their arrival. They are boxed so that no move leaves a copy.
+    shares: VecDeque<(Instant, ShareLabel, Box<SecretKey>)>,
+}
+
+impl KeySources {
+    pub fn uses_embedded(&self) -> bool {
+        self.has_exhausted_ranking || self.ranking.is_empty()
+    }
+
+    /// Iterates over the open key streams, each with the cursor of its session.
+    pub fn iterate_streams(&self) -> impl Iterator<Item = (DistributorId, Option<KeyCursor>)> {
+        self.sources.iter().map(|source| (source.id, source.get_cursor()))
+    }
+
+    /// Returns the external distributor that supplies the keys, if one does.
+    pub fn get_current(&self) -> Option<DistributorId> {
+        self.sources.get(self.current_rank).filter(|source| source.get_cursor().is_some()).map(|source| source.id)
+    }
+
+    pub fn is_waiting_in_queue(&self, now: Instant) -> bool {
+        self.sources.iter().filter_map(Source::session).any(|session| session.is_waiting_in_queue(now))
+    }
+
+    /// Follows the publisher's incarnation of `header`. The sessions with the distributors that it lists continue.
+    pub fn follow_incarnation(&mut self, now: Instant, header: &StreamHeader, context: &mut Context) {
+        let secret_id = context.channel_secret.as_ref().map(|secret| secret.compute_id());
+        let distribution = header.get_distribution().filter(|distribution| Some(distribution.secret_id) == secret_id);
+        let subscriber = context.ticket.get_unverified().subscriber;
+        let incarnation = header.incarnation.number;
+        let labels = self.shares.iter().map(|(_, label, _)| *label).filter(|label| label.incarnation == incarnation);
+        self.newest = labels.max().or(Some(ShareLabel { incarnation, generation: 0 }));
+        (self.wait, self.last_bundle_at) = (Duration::ZERO, None);
+        self.set_ranking(now, distribution.map(|it| it.rank_distributors(&subscriber)).unwrap_or_default(), context);
+    }
+
+    /// Keeps the open sources that are in `ranking`, and opens the better ones.
+    fn set_ranking(&mut self, now: Instant, ranking: Vec<DistributorId>, context: &mut Context) {
+        if ranking == self.ranking {
+            return;
+        }
+        let mut previous = std::mem::take(&mut self.sources);
+        let worst_rank = ranking.iter().rposition(|id| previous.iter().any(|source| source.id == *id)).unwrap_or(0);
+        (self.ranking, self.current_rank, self.has_exhausted_ranking) = (ranking, 0, false);
+        for rank in 0..self.ranking.len().min(worst_rank + 1) {
+            match previous.iter().position(|source| source.id == self.ranking[rank]) {
+                Some(index) => self.sources.push(previous.swap_remove(index)),
+                None => self.open_next_source(context),
+            }
+        }
+        previous.into_iter().for_each(|source| source.close(now, context));
+    }
+
+    /// Uses no distributor for which `is_excluded` holds, until the publisher's next incarnation.
+    fn exclude_sources(&mut self, now: Instant, context: &mut Context, is_excluded: impl Fn(usize, &Source) -> bool) {
+        let is_kept = |rank: usize| self.sources.get(rank).is_none_or(|source| !is_excluded(rank, source));
+        if !(0..self.sources.len()).all(is_kept) {
+            let ranking = self.ranking.iter().enumerate().filter(|(rank, _)| is_kept(*rank)).map(|(_, id)| *id);
+            self.set_ranking(now, ranking.collect(), context);
+        }
+    }
+
+    /// Leaves the current source, because one of its shares does not open the frames that the publisher signed.
+    pub fn handle_wrong_share(&mut self, now: Instant, generation: u64, context: &mut Context) {
+        context.output.counters.increment("wrong_share");
+        let current_rank = self.current_rank;
+        self.newest.iter_mut().for_each(|newest| newest.generation = generation.saturating_sub(1));
+        self.exclude_sources(now, context, |rank, _| rank == current_rank);
+    }
+
+    /// Leaves the distributors whose credential has expired or was revoked.
+    pub fn check_credentials(&mut self, now: Now, trust: &Trust, context: &mut Context) {
+        self.exclude_sources(now.instant, context, |_, source| {
+            let credential = source.incarnation.as_deref().map(|(header, _)| header.credential.get_unverified());
+            credential.is_some_and(|it| it.expiry <= now.wall || trust.is_revoked(&it.identity.signing))
+        });
+    }
+
+    fn open_next_source(&mut self, context: &mut Context) {
+        self.wait = Duration::ZERO;
+        let Some(&id) = self.ranking.get(self.sources.len()) else { return self.has_exhausted_ranking = true };
+        self.sources.push(Source { id, incarnation: None, is_stalled: false, is_silent: false });
+        context.push_request(id, KeyStreamRequest::Follow(None));
+    }
+
+    /// Leaves all external distributors, and erases the shares.
+    pub fn close(&mut self, now: Instant, context: &mut Context) {
+        std::mem::take(self).sources.into_iter().for_each(|source| source.close(now, context));
+    }
+
+    /// Starts a handshake if the verified header `signed` announces a higher incarnation of an open key stream.
+    pub fn handle_announcement(&mut self, now: Instant, signed: &Delegated<StreamHeader>, context: &mut Context) {
+        let (header, id) =
+            (signed.get_unverified(), DistributorId::for_key(&signed.credential.get_unverified().identity.signing));
+        let Some((rank, source)) = self.sources.iter_mut().enumerate().find(|(_, source)| source.id == id) else {
+            return;
+        };
+        source.is_stalled = false;
+        if source
+            .incarnation
+            .as_deref()
+            .is_none_or(|(known, _)| known.get_unverified().incarnation < header.incarnation)
+        {
+            let delay_ms = if rank < self.current_rank { context.entropy.generate_u64() % RETURN_PERIOD_MS } else { 0 };
+            let session = Session::new(header.clone(), Some(id), now + Duration::from_millis(delay_ms), context);
+            source.incarnation = Some(Box::new((signed.clone(), session)));
+        }
+    }
+
+    /// Records a relay's statement that the key stream of `id` does not arrive.
+    pub fn handle_stall(&mut self, id: DistributorId) {
+        self.sources.iter_mut().filter(|source| source.id == id).for_each(|source| source.is_stalled = true);
+    }
+
+    /// Applies the admission delay in `bytes`, if that is a heartbeat of an open key stream.
+    pub fn handle_heartbeat(&mut self, now: Instant, bytes: &[u8], context: &Context) {
+        let Ok(bundle) = Bundle::decode(bytes) else { return };
+        for (header, session) in self.sources.iter_mut().filter_map(|source| source.incarnation.as_deref_mut()) {
+            if header.get_unverified().incarnation.number == bundle.incarnation
+                && context.verify_bundle(header.get_unverified(), &bundle, bytes)
+            {
+                session.record_bundle(now, &bundle);
+            }
+        }
+    }
+
+    /// Records an authentic `bundle` of the followed `header`, and opens the next source if the open ones have failed.
+    pub fn record_media_bundle(
+        &mut self,
+        now: Instant,
+        header: &StreamHeader,
+        bundle: &Bundle<'_>,
+        context: &mut Context,
+    ) {
+        let Some(distribution) = header.get_distribution() else { return };
+        let silent_mask = bundle.heartbeat.map_or(0, |heartbeat| heartbeat.silent_distributors);
+        for source in &mut self.sources {
+            let index = distribution.distributors.iter().position(|id| *id == source.id);
+            source.is_silent = index.is_some_and(|index| silent_mask >> index & 1 == 1);
+        }
+        if self.uses_embedded() {
+            return;
+        }
+        self.wait += self.last_bundle_at.replace(now).map_or(Duration::ZERO, |time| (now - time).min(MAX_BUNDLE_GAP));
+        // A publisher without a roster view makes no offers.
+        if bundle.heartbeat.is_some_and(|heartbeat| heartbeat.pause_time.is_some() || heartbeat.has_ended) {
+            self.wait = Duration::ZERO;
+        }
+        let Some((last, better)) = self.sources.split_last() else { return };
+        let is_stalled = last.is_stalled && last.get_cursor().is_none() && now >= self.next_hint_time;
+        let is_overdue = self.wait >= SOURCE_TIMEOUT + SOURCE_TIMEOUT_INCREMENT * better.len() as u32;
+        if last.is_silent || is_stalled || (is_overdue && !self.is_waiting_in_queue(now)) {
+            context.output.counters.increment("key_source_failed");
+            self.next_hint_time = now + STALL_HINT_INTERVAL;
+            self.sources.iter_mut().filter_map(Source::session_mut).for_each(|session| _ = session.restart_hello());
+            self.open_next_source(context);
+        }
+    }
+
+    /// Records that the embedded distributor has delivered the generation `label`.
+    pub fn record_embedded_delivery(&mut self, now: Instant, label: ShareLabel, context: &mut Context) {
+        self.record_delivery(now, self.ranking.len(), label, context);
+    }
+
+    /// Leaves the sources after `rank`, if `label` shows that this one is up to date.
+    fn record_delivery(&mut self, now: Instant, rank: usize, label: ShareLabel, context: &mut Context) {
+        let Some(newest) = self.newest.filter(|newest| newest.incarnation == label.incarnation) else { return };
+        if label > newest || (label == newest && rank < self.current_rank) {
+            (self.newest, self.current_rank, self.wait) = (Some(label), rank, Duration::ZERO);
+            self.has_exhausted_ranking &= rank == self.ranking.len();
+            let open_count = self.sources.len().min(rank + 1);
+            self.sources.drain(open_count..).for_each(|source| source.close(now, context));
+        }
+    }
+
+    fn insert_shares(&mut self, now: Instant, rank: usize, shares: &[(ShareLabel, SecretKey)], context: &mut Context) {
+        for (label, share) in shares {
+            if self.shares.len() == MAX_SHARE_COUNT {
+                self.shares.pop_front();
+                context.output.counters.increment("share_queue_full");
+            }
+            self.shares.push_back((now, *label, Box::new(share.clone())));
+            self.record_delivery(now, rank, *label, context);
+        }
+    }
+
+    /// Removes and returns a share of the publisher's incarnation with this `number`.
+    pub fn take_share(&mut self, number: u64) -> Option<(ShareLabel, Box<SecretKey>)> {
+        let index = self.shares.iter().position(|(_, label, _)| label.incarnation == number)?;
+        self.shares.remove(index).map(|(_, label, share)| (label, share))
+    }
+
+    /// Processes `signal` if it is from an external distributor, and returns the refusal if it is a final one.
+    pub fn handle_signal(
+        &mut self,
+        now: Now,
+        signal: PublisherSignal<'_>,
+        context: &mut Context,
+    ) -> Result<Option<Refusal>, SignalError> {
+        let (rank, id, session, event) = (self.sources.iter_mut().enumerate())
+            .find_map(|(rank, source)| {
+                let (id, session) = (source.id, source.session_mut()?);
+                session.handle_signal(now, signal, context).ok().map(|event| (rank, id, session, event))
+            })
+            .ok_or(SignalError::Unauthentic)?;
+        match event {
+            Some(SessionEvent::Granted { grant, earlier_run, .. }) => {
+                if earlier_run.needs_bound() {
+                    context.earlier_run_end = context.earlier_run_end.min(convert_first_timestamp(now.instant, &grant));
+                }
+                context.push_request(id, KeyStreamRequest::Follow(Some(grant.cursor)));
+                let GrantedKeys::Shares(shares) = &grant.keys else { return Err(SignalError::Malformed) };
+                self.insert_shares(now.instant, rank, shares, context);
+            }
+            Some(SessionEvent::Answered { .. }) => session.record_answer(false),
+            Some(SessionEvent::Refused(refusal)) => return Ok(Some(refusal)),
+            None => {}
+        }
+        Ok(None)
+    }
+
+    /// Applies `slice` if it is for the session with an external distributor.
+    pub fn handle_slice(
+        &mut self,
+        now: Instant,
+        slice: &KeySlice<'_>,
+        context: &mut Context,
+    ) -> Result<(), SliceError> {
+        let is_addressed = |source: &Source| {
+            (source.get_cursor())
+                .is_some_and(|it| (it.incarnation, it.leaf) == (slice.cursor.incarnation, slice.cursor.leaf))
+        };
+        let Some(rank) = self.sources.iter().position(is_addressed) else { return Ok(()) };
+        let Some(session) = self.sources[rank].session_mut() else { return Ok(()) };
+        let mut shares = Vec::new();
+        let result = session.handle_slice(now, slice, context, |it| shares.extend(it.label.zip(Some(it.secret))));
+        self.insert_shares(now, rank, &shares, context);
+        result
+    }
+
+    /// Makes the pending requests due, because they may have been lost with the previous relay.
+    pub fn handle_path_change(&mut self) {
+        for session in self.sources.iter_mut().filter_map(Source::session_mut) {
+            if !session.restart_hello() && session.is_challenging() {
+                session.restart_challenge();
+            }
+        }
+    }
+
+    /// Sends the signals that are due. `is_continuing` states that the viewer reads the followed incarnation already.
+    pub fn advance(&mut self, now: Instant, is_continuing: bool, context: &mut Context) {
+        while self.shares.pop_front_if(|(arrived_at, ..)| now >= *arrived_at + SHARE_LIFETIME).is_some() {}
+        for session in self.sources.iter_mut().filter(|source| !source.is_silent).filter_map(Source::session_mut) {
+            session.check_membership(now, None, false, context);
+            session.send_due_hello(now, is_continuing, context);
+            session.send_due_challenge(now, context);
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.sources
+            .iter()
+            .filter(|source| !source.is_silent)
+            .filter_map(|source| source.session()?.poll_timeout(None))
+            .min()
+    }
+}
+
+/// Returns the latest local time at which the earlier runs that `grant` reports can have ended, if it reports any.
+fn convert_first_timestamp(now: Instant, grant: &Grant) -> Option<Instant> {
+    let age = Duration::from_millis(grant.timestamp_ms.saturating_sub(grant.first_timestamp_ms));
+    (grant.first_timestamp_ms > 0).then(|| now - age.min(SHARE_LIFETIME * 2).mul_f64(MIN_CLOCK_RATE / MAX_CLOCK_RATE))
+}

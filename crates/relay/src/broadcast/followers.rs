@@ -1,0 +1,59 @@
+//! The viewers of a key stream. Their links belong to the channel's media stream, and they get no bundles of this one.
+
+use blindrelay_proto::{DistributorId, Route};
+use blindrelay_session::MessageEndpoint;
+use blindrelay_session::message::{KeyStreamMessage, Message};
+use blindrelay_transport::LinkId;
+use bytes::Bytes;
+
+use super::Broadcast;
+use crate::Context;
+use crate::admission::PeerRole;
+
+impl Broadcast {
+    /// Processes a `message` of the viewer at `link`. This is the key stream of `distributor`.
+    pub fn handle_follower_message(
+        &mut self,
+        context: &mut Context<'_>,
+        link: LinkId,
+        distributor: DistributorId,
+        message: KeyStreamMessage,
+    ) {
+        self.distributor = Some(distributor);
+        if self.audience.add_follower(link)
+            && let Some(state) = self.describe_source(self.is_fault_reported)
+        {
+            context.endpoint.send(link, &state);
+        }
+        let message = match message {
+            KeyStreamMessage::Follow(None) => return,
+            KeyStreamMessage::Follow(Some(cursor)) => Message::FollowKeys(cursor),
+            KeyStreamMessage::Close => return self.remove_peer(link),
+            KeyStreamMessage::Join(join) => Message::Join(join),
+            KeyStreamMessage::Request(payload) => Message::Request { route: Route::default(), payload },
+            KeyStreamMessage::Stalled | KeyStreamMessage::Heartbeat(_) => {
+                return context.count_drop("unexpected_message");
+            }
+        };
+        self.handle_message(context, link, PeerRole::Viewer, message);
+    }
+
+    /// Returns what tells viewers that the sources now have a fault, or no longer have one. Bundles show them the latter
+    /// for a media stream.
+    pub(super) fn describe_source(&self, has_fault: bool) -> Option<Message> {
+        match (self.distributor, has_fault) {
+            (None, _) => has_fault.then_some(Message::SourceLost),
+            (Some(distributor), true) => Some(Message::KeyStream(distributor, KeyStreamMessage::Stalled)),
+            (Some(_), false) => self.content.as_ref().map(|content| content.create_announcement()),
+        }
+    }
+
+    /// Passes the signed `heartbeat` of a key stream, which reports a queue, to the viewers whose hellos are unanswered.
+    pub(super) fn report_admission_delay(&self, context: &mut Context<'_>, heartbeat: &Bytes) {
+        let Some(distributor) = self.distributor else { return };
+        let payload = Message::KeyStream(distributor, KeyStreamMessage::Heartbeat(heartbeat.clone())).encode();
+        for link in self.joins.iterate_waiting_viewers() {
+            context.endpoint.send_deferred_message(link, payload.clone());
+        }
+    }
+}

@@ -1,0 +1,51 @@
+//! Connects viewers to the key streams of their channel's external distributors.
+
+use blindrelay_proto::distribution::VIEWER_DISTRIBUTOR_COUNT;
+use blindrelay_proto::{DistributorId, Now};
+use blindrelay_session::MessageEndpoint;
+use blindrelay_session::message::{KeyStreamMessage, Message};
+use blindrelay_transport::LinkId;
+
+use super::{MAX_STREAM_COUNT, RelayNode, Service, StreamKey};
+
+/// A viewer whose ranking changes opens the new key streams before it closes the old ones.
+const MAX_VIEWER_STREAM_COUNT: usize = 2 * VIEWER_DISTRIBUTOR_COUNT;
+
+impl RelayNode {
+    /// Passes the `message` of the viewer at `link` to the key stream of `distributor`, which it opens if necessary.
+    ///
+    /// The viewer is admitted and needs its keys, so the worker's load refuses nothing here.
+    pub(super) fn handle_key_stream_message(
+        &mut self,
+        now: Now,
+        link: LinkId,
+        distributor: DistributorId,
+        message: KeyStreamMessage,
+    ) {
+        let Some(peer) = self.peers.get_mut(&link) else { return };
+        let StreamKey::Broadcast(channel) = peer.stream else { return };
+        let stream = StreamKey::Broadcast(distributor.get_key_stream(&channel));
+        match (peer.key_streams.iter().position(|other| *other == stream), &message) {
+            (Some(index), KeyStreamMessage::Close) => _ = peer.key_streams.swap_remove(index),
+            (Some(_), _) => {}
+            (None, KeyStreamMessage::Close) => return,
+            (None, _) => {
+                let mut listed = self.config.trust.list_distributors();
+                if peer.key_streams.len() == MAX_VIEWER_STREAM_COUNT
+                    || (self.streams.len() >= MAX_STREAM_COUNT && !self.streams.contains_key(&stream))
+                    || listed.all(|entry| DistributorId::for_key(&entry.signing_key) != distributor)
+                {
+                    self.endpoint.counters_mut().increment("key_stream_refused");
+                    return self.endpoint.send(link, &Message::KeyStream(distributor, KeyStreamMessage::Stalled));
+                }
+                peer.key_streams.push(stream);
+            }
+        }
+        self.open_stream(now, stream);
+        self.update_stream(now, stream, |service, context| {
+            if let Service::Broadcast(broadcast) = service {
+                broadcast.handle_follower_message(context, link, distributor, message);
+            }
+        });
+    }
+}
