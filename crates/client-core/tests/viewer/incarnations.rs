@@ -67,7 +67,7 @@ fn revoked_publisher_is_rejected_after_the_replay_of_an_older_header() {
 
     // An invalid slice repeats the handshake with incarnation 2.
     let mut slice = blindrelay_proto::codec::encode(&network.viewer.receiver_mut().key_cursor().unwrap());
-    slice.extend([0; 66]);
+    slice.extend([0; 67]);
     network.send_to_viewer(&Message::KeySlice(slice.into()));
     network.run_for(1);
     assert_eq!(network.viewer.counters().get("handshake_repeated"), 1);

@@ -236,6 +236,7 @@ impl BroadcastReceiver {
     /// Adopts a newer manifest. Erases the keys and waiting frames of every incarnation whose credential is no longer
     /// valid, which may change [`get_incarnation`](Self::get_incarnation).
     pub fn set_trust(&mut self, now: Now, trust: Trust) {
+        let previous_incarnation = self.get_incarnation();
         let is_invalid = |subscription: &Subscription| trust.verify(&subscription.signed_header, now.wall).is_err();
         erase_subscription(self.announced.take_if(|announced| is_invalid(announced)), &mut self.context);
         if let Some(adopted) = self.adopted.take_if(|adopted| is_invalid(adopted)) {
@@ -247,6 +248,9 @@ impl BroadcastReceiver {
             self.erase_superseded_incarnation();
         }
         self.expire_superseded_incarnation(now.instant);
+        if let Some(adopted) = self.adopted.as_ref().filter(|_| self.get_incarnation() != previous_incarnation) {
+            self.sources.follow_incarnation(now.instant, &adopted.header, &mut self.context);
+        }
         self.sources.check_credentials(now, &trust, &mut self.context);
         self.trust = trust;
     }

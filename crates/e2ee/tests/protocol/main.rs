@@ -2,6 +2,7 @@
 
 mod calls;
 mod clock_proofs;
+mod distributors;
 mod epochs;
 mod harness;
 mod join;

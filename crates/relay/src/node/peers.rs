@@ -36,6 +36,7 @@ impl RelayNode {
         if role == PeerRole::Viewer && !is_resuming {
             self.endpoint.set_joining(now.instant, link);
         }
+        tracing::debug!(link = link.0, ?role, "admitted a peer");
         self.peers.insert(link, Peer { stream, key_streams: Vec::new(), grant, message_limit: RateLimit::default() });
         *self.link_counts.entry((grant.key, stream)).or_default() += 1;
         if role == PeerRole::Viewer {

@@ -347,3 +347,21 @@ impl Distributor {
         &mut self.output.counters
     }
 }
+
+#[test]
+fn share_follows_only_the_commit_of_the_last_eviction() {
+    use blindrelay_proto::{StreamId, StreamKind};
+
+    let mut entropy = Entropy::from_seed(1);
+    let identity = Identity::generate(&mut entropy);
+    let header = StreamHeader::new(StreamId([1; 16]), 1, identity.public(), StreamKind::Media);
+    let mut distributor = Distributor::new(Instant::ZERO, header, identity, entropy);
+    distributor.handle_view_time(Instant::ZERO);
+    let leaves: Vec<_> = (0..120_000).map(|_| distributor.tree.insert(&SecretKey::default())).collect();
+    distributor.commit_tree(Instant::ZERO, &SecretKey::default());
+    distributor.skip_storage();
+    leaves.into_iter().step_by(4).for_each(|leaf| distributor.tree.remove(leaf));
+    let label = ShareLabel { incarnation: 1, generation: 1 };
+    assert!(distributor.publish_share(Instant::ZERO, label, &SecretKey::new([7; 16])));
+    assert_eq!(Vec::from_iter(distributor.updates.iter().map(KeyUpdate::label)), [None, Some(label)]);
+}

@@ -284,3 +284,6 @@ impl Feeds {
         page
     }
 }
+
+#[cfg(test)]
+mod tests;
