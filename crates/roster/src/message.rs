@@ -220,7 +220,7 @@ pub struct FeedPage {
     /// Consecutive revocations of the feed.
     pub revocations: Vec<Revocation>,
     /// Answers [`FeedRequest::claims`].
-    pub claims: Option<ClaimReport>,
+    pub claims: Option<Box<ClaimReport>>,
 }
 
 /// A node's statement that it has held revocations of one channel.

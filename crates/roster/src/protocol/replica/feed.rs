@@ -273,7 +273,7 @@ impl Feeds {
                 Coverage::Lookups(feed.lookup_count)
             },
             revocations: feed.queue.iter().take(max_count).copied().collect(),
-            claims: request.claims.is_some().then(|| feed.report.clone()),
+            claims: request.claims.is_some().then(|| Box::new(feed.report.clone())),
         };
         let feeds = self.channels.entry(*channel).or_default();
         feeds.push(feed);
