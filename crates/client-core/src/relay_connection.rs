@@ -56,6 +56,7 @@ pub struct Membership {
     pub profile: LinkRole,
 }
 
+#[allow(clippy::large_enum_variant, reason = "nearly every event is a message, and none is stored")]
 pub enum ConnectionEvent {
     /// The hello is on its way, and more messages may follow it.
     Activated(LinkId),
