@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 use blindrelay_client::node::{
     CallEvent, CallNode, PublisherConfig, PublisherNode, ViewerConfig, ViewerEvent, ViewerNode,
 };
-use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::distribution::Applicant;
+use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Entropy, Instant, Node, Now, Outbox, Serial, Signed, SubscriberId, Trust};
 use blindrelay_relay::{RelayConfig, RelayNode};
 use blindrelay_roster::{

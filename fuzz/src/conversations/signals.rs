@@ -4,13 +4,13 @@
 
 use std::sync::{Arc, Mutex};
 
-use blindrelay_proto::distribution::Clearance;
 use blindrelay_crypto::AesGcmSivKey;
 use blindrelay_e2ee::audit::{Scope, SecretName};
-use blindrelay_e2ee::{StreamOrigin, 
+use blindrelay_e2ee::{
     AnswerMode, BroadcastReceiver, BroadcastSender, CallEvent, CallSession, KeyLog, PathProposal, ReceivedFrame,
-    ReceiverEvent,
+    ReceiverEvent, StreamOrigin,
 };
+use blindrelay_proto::distribution::Clearance;
 use blindrelay_proto::noise::encode_nonce;
 use blindrelay_proto::{Entropy, KeyUpdate, Now, Route, codec};
 use bytes::Bytes;
@@ -134,7 +134,9 @@ pub fn run_broadcast(mutator: &Mutator) -> bool {
             sender.distributor.handle_job_result(job.run());
         }
         sender.advance(now);
-        while let Some((route, signal)) = sender.distributor.poll_signal().or_else(|| sender.poll_reply(now, |_| Clearance::Exclusive)) {
+        while let Some((route, signal)) =
+            sender.distributor.poll_signal().or_else(|| sender.poll_reply(now, |_| Clearance::Exclusive))
+        {
             let receiver = &mut viewers[route.0[0] as usize].receiver;
             keys.edit_signal(mutator, &signal).iter().for_each(|signal| receiver.handle_signal(now, signal));
         }
