@@ -12,6 +12,10 @@ const FREE_PENALTY_COUNT = 2;
 const NEW_HOST_PENALTY_COUNT = 6;
 /** From this count on, the browser's delay exceeds `URGENT_INTERVAL_MS`, and handshakes do not overlap. */
 const MAX_PENALTY_COUNT = 9;
+/** Chromium doubles its timeout with each lost packet, so a page without a connection starts another handshake after this long. */
+const RACE_DELAY_MS = 700;
+/** It does so only while the failure of all its handshakes would leave at most this many penalties. */
+const MAX_RACE_PENALTY_COUNT = 3;
 /** The interval without a working tunnel. It leaves a handshake and a join of P5's 3 s. */
 const URGENT_INTERVAL_MS = 2400;
 /** The interval while only a WebSocket works. */
@@ -64,14 +68,22 @@ async function probeGateway(url) {
  * @property {(transport: WebTransport | undefined) => void} handleResult Gets `undefined` if the handshake has failed.
  */
 
+/**
+ * @typedef {object} Handshake
+ * @property {string} url
+ * @property {WebTransport} transport
+ * @property {number} readyTime `Infinity` while it is in progress.
+ * @property {boolean} isRedundant Whether another handshake with `url` has completed a request meanwhile.
+ */
+
 export class Connector {
   /** @type {Set<ConnectRequest>} */
   #requests = new Set();
   /**
-   * By URL. A handshake outlives its request: the browser may delay it for longer, and counts abandoning it as a failure.
-   * @type {Map<string, { transport: WebTransport, readyTime?: number }>}
+   * A handshake outlives its request: the browser may delay it for longer, and counts abandoning it as a failure.
+   * @type {Set<Handshake>}
    */
-  #handshakes = new Map();
+  #handshakes = new Set();
   /**
    * The time of the last failure, by URL. A success removes the entry.
    * @type {Map<string, number>}
@@ -136,18 +148,20 @@ export class Connector {
   advance() {
     const now = performance.now();
     this.#penaltyTimes = this.#penaltyTimes.filter((time) => now < time + PENALTY_DURATION_MS);
-    for (const [url, { transport, readyTime = Infinity }] of this.#handshakes) {
-      if (now >= readyTime + UNCLAIMED_TIMEOUT_MS) {
+    for (const handshake of this.#handshakes) {
+      const { url, transport, readyTime, isRedundant } = handshake;
+      if (now >= readyTime && now < readyTime + UNCLAIMED_TIMEOUT_MS && this.#completeRequest(url, transport)) {
+        this.#handshakes.delete(handshake);
+        this.#listHandshakes(url).forEach((other) => (other.isRedundant = true));
+      } else if (now >= readyTime + (isRedundant ? 0 : UNCLAIMED_TIMEOUT_MS)) {
         transport.close();
-        this.#handshakes.delete(url);
-      } else if (now >= readyTime && this.#completeRequest(url, transport)) {
-        this.#handshakes.delete(url);
+        this.#handshakes.delete(handshake);
       }
     }
     const getFailureTime = (/** @type {ConnectRequest} */ { url }) => this.#urlFailures.get(url) ?? -1;
     for (const request of [...this.#requests].sort((a, b) => getFailureTime(a) - getFailureTime(b))) {
       try {
-        if (!this.#handshakes.has(request.url) && this.#takePermit(request.url, now)) {
+        if (this.#listHandshakes(request.url).length > 0 ? this.#isRaceDue(now) : this.#takePermit(request.url, now)) {
           this.#startHandshake(request, now);
         }
       } catch {
@@ -155,6 +169,20 @@ export class Connector {
         this.#completeRequest(request.url, undefined);
       }
     }
+  }
+
+  /** @param {string} url */
+  #listHandshakes(url) {
+    return [...this.#handshakes].filter((handshake) => handshake.url === url);
+  }
+
+  /** @param {number} now */
+  #isRaceDue(now) {
+    return (
+      now >= this.#lastStartTime + RACE_DELAY_MS &&
+      now >= Math.max(...Object.values(this.#lastMessageTimes)) + SILENCE_TIMEOUT_MS &&
+      this.#penaltyTimes.length + this.#handshakes.size < MAX_RACE_PENALTY_COUNT
+    );
   }
 
   /**
@@ -256,29 +284,32 @@ export class Connector {
     const serverCertificateHashes = certificateHashes.map((value) => ({ algorithm: "sha-256", value }));
     const options = certificateHashes.length > 0 ? { serverCertificateHashes } : undefined;
     const transport = new WebTransport(url, options);
-    this.#handshakes.set(url, { transport });
+    const handshake = { url, transport, readyTime: Infinity, isRedundant: false };
+    this.#handshakes.add(handshake);
     this.#lastStartTime = now;
     Promise.race([transport.ready, transport.closed]).then(
       () => {
-        this.#handshakes.set(url, { transport, readyTime: performance.now() });
+        handshake.readyTime = performance.now();
         this.#urlFailures.delete(url);
         this.#gatewayProbes.delete(url);
         this.#connectedUrls.add(url);
         this.#lastUrgentStartTime = -Infinity;
         this.advance();
       },
-      () => this.#handleFailure(url),
+      () => this.#handleFailure(handshake),
     );
   }
 
-  /** @param {string} url */
-  #handleFailure(url) {
-    const now = performance.now();
+  /** @param {Handshake} handshake */
+  #handleFailure(handshake) {
+    const [now, { url }] = [performance.now(), handshake];
     this.#penaltyTimes.push(now);
-    this.#hostFailures.set(new URL(url).hostname, now);
-    this.#urlFailures.set(url, now);
-    this.#handshakes.delete(url);
-    this.#completeRequest(url, undefined);
+    this.#handshakes.delete(handshake);
+    if (!handshake.isRedundant && this.#listHandshakes(url).length === 0) {
+      this.#hostFailures.set(new URL(url).hostname, now);
+      this.#urlFailures.set(url, now);
+      this.#completeRequest(url, undefined);
+    }
   }
 
   /**

@@ -138,6 +138,59 @@ test("gateways that end their sessions in turn delay a later failover by less th
   assert.ok(getThrottleMs(failureCount) < 1000, `${failureCount} failed handshakes`);
 });
 
+test("a slow handshake is raced at most twice, and the first to complete serves the request", async (context) => {
+  let now = 0;
+  context.mock.method(performance, "now", () => now);
+  /** @type {FakeWebTransport[]} */
+  const transports = [];
+  class FakeWebTransport {
+    startTime = now;
+    isClosed = false;
+    completeHandshake = () => {};
+    failHandshake = () => {};
+    ready = new Promise((resolve, reject) => {
+      this.completeHandshake = () => resolve(undefined);
+      this.failHandshake = reject;
+    });
+    closed = new Promise(() => {});
+    constructor() {
+      transports.push(this);
+    }
+    close() {
+      this.isClosed = true;
+    }
+  }
+  Object.assign(globalThis, { WebTransport: FakeWebTransport });
+  const connector = new Connector(async () => true);
+  /** @type {unknown[]} */
+  const results = [];
+  connector.addRequest({
+    url: "https://gateway.invalid/",
+    certificateHashes: [],
+    handleResult: (result) => results.push(result),
+  });
+  for (; now < 3000; now += 50) {
+    connector.advance();
+  }
+  assert.deepEqual(
+    transports.map(({ startTime }) => startTime),
+    [0, 700, 1400],
+  );
+  for (const settle of [
+    transports[0]?.failHandshake,
+    transports[2]?.completeHandshake,
+    transports[1]?.completeHandshake,
+  ]) {
+    settle?.();
+    await setImmediate();
+  }
+  assert.deepEqual(results, [transports[2]]);
+  assert.deepEqual(
+    transports.map(({ isClosed }) => isClosed),
+    [false, true, false],
+  );
+});
+
 test("probes of a dead gateway delay a later WebSocket by less than 100 ms", async (context) => {
   let [now, failureCount, successCount] = [0, 0, 0];
   context.mock.method(performance, "now", () => now);

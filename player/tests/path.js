@@ -6,7 +6,6 @@ import { once } from "node:events";
 /** @import { Socket } from "node:dgram" */
 /** @import { Cluster } from "./cluster.js" */
 
-const ONE_WAY_DELAY_MS = 25;
 const MAX_QUEUE_DELAY_MS = 200;
 const IP_AND_UDP_HEADER_LENGTH = 28;
 
@@ -16,6 +15,9 @@ export class ImpairedPath {
   lossPercent = 0;
   /** The rate of one drop-tail queue towards the browsers. */
   downlinkKbps = Infinity;
+  oneWayDelayMs = 25;
+  /** The packets that have entered the path. */
+  packetCounts = { uplink: 0, downlink: 0 };
   #queueEnd = 0;
 
   /**
@@ -41,6 +43,7 @@ export class ImpairedPath {
       const inside =
         insides.get(port) ?? createProxySocket().on("message", (reply) => this.#queueDatagram(outside, reply, port));
       insides.set(port, inside);
+      this.packetCounts.uplink += 1;
       this.#sendDatagram(inside, datagram, gatewayPort, 0);
     });
     await once(outside, "listening");
@@ -54,6 +57,7 @@ export class ImpairedPath {
    */
   #queueDatagram(socket, datagram, port) {
     const now = performance.now();
+    this.packetCounts.downlink += 1;
     if (this.#queueEnd < now + MAX_QUEUE_DELAY_MS) {
       const bitCount = 8 * (datagram.length + IP_AND_UDP_HEADER_LENGTH);
       this.#queueEnd = Math.max(this.#queueEnd, now) + bitCount / this.downlinkKbps;
@@ -69,7 +73,7 @@ export class ImpairedPath {
    */
   #sendDatagram(socket, datagram, port, queueDelayMs) {
     if (Math.random() * 100 >= this.lossPercent) {
-      setTimeout(() => socket.send(datagram, port, "127.0.0.1"), queueDelayMs + ONE_WAY_DELAY_MS);
+      setTimeout(() => socket.send(datagram, port, "127.0.0.1"), queueDelayMs + this.oneWayDelayMs);
     }
   }
 }
