@@ -2,7 +2,8 @@
 
 mod clock;
 mod config;
-mod http;
+pub(crate) mod http;
+mod redundancy;
 mod server;
 mod session;
 

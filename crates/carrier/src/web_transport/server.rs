@@ -128,11 +128,8 @@ impl Server {
             let Some(entry) = self.entries.get_mut(&id) else { continue };
             entry.is_pending = false;
             entry.session.handle_events(now, &mut |event| handle_event(id, event));
-            let (connection, buffer) = (&mut entry.session.connection, &mut self.send_buffer);
-            while let Some(transmit) = connection.poll_transmit(to_quic_time(now), max_segment_count, buffer) {
-                send_packets(&transmit, &buffer[..transmit.size]);
-                buffer.clear();
-            }
+            entry.session.send_packets(now, max_segment_count, &mut self.send_buffer, &mut send_packets);
+            let connection = &mut entry.session.connection;
             // A reply holds only new connection IDs, which can wait for the next packet.
             while let Some(event) = connection.poll_endpoint_events() {
                 if let Some(reply) = self.endpoint.handle_event(ConnectionHandle(id.0), event) {

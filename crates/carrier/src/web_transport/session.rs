@@ -2,15 +2,22 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use blindrelay_proto::Instant;
 use blindrelay_proto::time::find_earliest;
-use quinn_proto::{Connection, Dir, Event as QuicEvent, ReadError, SendDatagramError, Side, StreamId};
+use quinn_proto::{Connection, Dir, Event as QuicEvent, ReadError, SendDatagramError, Side, StreamId, Transmit};
 
 use super::clock::{from_quic_time, to_quic_time};
 use super::http::{NO_ERROR, SESSION_STREAM_INDEX, encode_control_stream, encode_response};
+use super::redundancy::HandshakeRedundancy;
 use crate::admission::{Carrier, Permit, SessionTable};
 use crate::session::{Event, HANDSHAKE_TIMEOUT, IDLE_TIMEOUT};
+
+/// The server pings at this interval from the end of the QUIC handshake to the client's first datagram. The
+/// acknowledgements show both peers their losses without a probe timeout, which doubles. Probes alone can even stall:
+/// one of quinn-proto may hold only a repeated connection ID, which Chromium does not acknowledge.
+const PING_INTERVAL: Duration = Duration::from_millis(100);
 
 pub enum Phase {
     /// A forged source address must not use up the limits of that address's owner, so this holds no [`Permit`].
@@ -40,13 +47,25 @@ pub struct Session {
     /// The end of the handshake's timeout, and later of the idle timeout.
     deadline: Instant,
     has_control_stream: bool,
+    /// `None` once a datagram has shown that the client's handshakes are complete.
+    redundancy: Option<HandshakeRedundancy>,
+    ping_time: Instant,
     table: Arc<SessionTable>,
 }
 
 impl Session {
     pub fn new(now: Instant, connection: Connection, phase: Phase, table: Arc<SessionTable>) -> Self {
         let (first_address, deadline) = (connection.remote_address(), now + HANDSHAKE_TIMEOUT);
-        Self { connection, phase, first_address, deadline, has_control_stream: false, table }
+        Self {
+            connection,
+            phase,
+            first_address,
+            deadline,
+            has_control_stream: false,
+            redundancy: Some(HandshakeRedundancy::default()),
+            ping_time: now,
+            table,
+        }
     }
 
     /// Handles the connection's events, and passes the session's own to `handle_event`.
@@ -55,6 +74,7 @@ impl Session {
             match event {
                 QuicEvent::HandshakeDataReady => self.send_settings(),
                 QuicEvent::Connected => {
+                    self.ping_time = now + PING_INTERVAL;
                     self.send_settings();
                     if let Phase::Unvalidated { .. } = self.phase {
                         match Phase::admit_client(now, self.first_address, &self.table) {
@@ -86,12 +106,35 @@ impl Session {
         }
     }
 
+    /// Passes all pending packets to `send_packets`, at most `max_segment_count` in a call. `buffer` is empty storage.
+    pub fn send_packets(
+        &mut self,
+        now: Instant,
+        max_segment_count: usize,
+        buffer: &mut Vec<u8>,
+        send_packets: &mut impl FnMut(&Transmit, &[u8]),
+    ) {
+        if let Some(redundancy) = &mut self.redundancy {
+            let proven_address =
+                matches!(self.phase, Phase::Admitted(_) | Phase::Open(_)).then_some(self.first_address);
+            return redundancy.send_packets(to_quic_time(now), &mut self.connection, proven_address, send_packets);
+        }
+        while let Some(transmit) = self.connection.poll_transmit(to_quic_time(now), max_segment_count, buffer) {
+            send_packets(&transmit, &buffer[..transmit.size]);
+            buffer.clear();
+        }
+    }
+
     /// Returns when [`handle_timeout`](Self::handle_timeout) is due.
     pub fn poll_timeout(&mut self) -> Option<Instant> {
-        find_earliest([self.connection.poll_timeout().map(from_quic_time), self.get_deadline()])
+        find_earliest([self.connection.poll_timeout().map(from_quic_time), self.get_deadline(), self.get_ping_time()])
     }
 
     pub fn handle_timeout(&mut self, now: Instant) {
+        if self.get_ping_time().is_some_and(|time| time <= now) {
+            self.ping_time = now + PING_INTERVAL;
+            self.connection.ping();
+        }
         self.connection.handle_timeout(to_quic_time(now));
         if self.get_deadline().is_some_and(|deadline| deadline <= now) {
             if let Phase::Open(_) = self.phase {
@@ -113,6 +156,12 @@ impl Session {
             self.table.count_event("handshake_failed");
         }
         self.close(now);
+    }
+
+    fn get_ping_time(&self) -> Option<Instant> {
+        let is_connected =
+            matches!(self.phase, Phase::Admitted(_) | Phase::Open(_)) && !self.connection.is_handshaking();
+        (self.redundancy.is_some() && is_connected).then_some(self.ping_time)
     }
 
     fn get_deadline(&self) -> Option<Instant> {
@@ -150,6 +199,7 @@ impl Session {
         while let Some(datagram) = self.connection.datagrams().recv() {
             match (&self.phase, &*datagram) {
                 (Phase::Open(permit), [SESSION_STREAM_INDEX, payload @ ..]) => {
+                    self.redundancy = None;
                     if permit.check_datagram(now, payload) {
                         handle_event(Event::Datagram(payload));
                     }
