@@ -7,13 +7,18 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod admission;
+#[cfg(any(test, feature = "emulator"))]
+pub mod emulator;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "this module is the driver")]
 pub mod listener;
+mod peer_address;
 mod session;
+mod switch;
 mod tls;
 pub mod web_socket;
 pub mod web_transport;
 
 pub use self::admission::{Carrier, ClientAddress, Limits, SessionTable};
 pub use self::session::{Event, SessionId};
+pub use self::switch::{TunnelSwitch, WorkerWaker};
 pub use self::tls::CertificateResolver;

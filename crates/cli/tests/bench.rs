@@ -157,3 +157,14 @@ fn no_child_outlives_a_killed_run_even_if_it_is_paused() {
         std::thread::sleep(Duration::from_millis(20));
     }
 }
+
+#[test]
+fn browsers_watch_and_call_over_quic() {
+    let scenario = SMALL_SCENARIO.replace("relay_count = 2", "relay_count = 1, relay_thread_count = 3");
+    let directory =
+        create_directory(&(scenario + "network.carriers.webtransport = 1\ncalls = { count = 4, media = 'voice' }"));
+    run_bench(directory.path(), "scenario.toml --report report.json", 0);
+    let counters = &read_report(directory.path())["counters"];
+    assert!(counters["viewer"]["quic_handshake"].as_u64() >= Some(10), "{counters}");
+    assert!(counters["call"]["quic_handshake"].as_u64() >= Some(8), "{counters}");
+}

@@ -229,3 +229,13 @@ fn a_thousand_relay_switches_deliver_the_source_bytes_once() {
     let viewers = &report.viewers.total;
     assert!(viewers.resume_ms.count >= 1000 && viewers.deliveries.all.delivered_percent >= Some(99.0), "{report}");
 }
+
+#[test]
+fn browsers_keep_the_promises_through_faults_and_repeat_their_history() {
+    let scenario = Scenario::parse(include_str!("../../../scenarios/browsers.toml")).unwrap();
+    let run_scenario = || simulate(&scenario, &FaultConfig::default());
+    let (first, second) = rayon::join(run_scenario, run_scenario);
+    assert!(first.report.is_passed, "{}", first.report);
+    assert_audience_plays(&first.report);
+    assert_eq!(first, second);
+}

@@ -22,7 +22,7 @@ pub use congestion::{EgressDemands, MediaDemand, SendPolicy};
 pub use endpoint::{Endpoint, Event, LinkId};
 pub use features::Features;
 pub use flow::{Batch, BatchShape, Flow};
-pub use handshake::{MAX_ANSWER_LENGTH, RefusalHint, RetryPolicy};
+pub use handshake::{MAX_ANSWER_LENGTH, RefusalHint, RetryPolicy, is_viewer_initiation};
 pub use link::{BulkProgress, LinkStatus, MediaStatus, PacketCounts};
 pub use packet::get_steering;
 pub use rate_limit::RateLimit;

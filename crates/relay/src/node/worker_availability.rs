@@ -63,6 +63,11 @@ impl RelayNode {
         self.worker_availability = availability;
     }
 
+    /// Returns whether this worker has room for another viewer.
+    pub fn accepts_viewers(&self) -> bool {
+        self.worker_availability.is_available(self.config.worker_index)
+    }
+
     pub(super) fn update_sibling_viewer_count(&mut self) {
         self.capacity.sibling_viewer_count = self.worker_availability.get_viewer_count() - self.viewer_count;
     }

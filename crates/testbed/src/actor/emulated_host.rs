@@ -9,15 +9,19 @@ use std::time::Duration;
 
 use blindrelay_net::impairment::CompetingStats;
 use blindrelay_net::{Direction, Impaired, LinkProfile};
-use blindrelay_proto::{Instant, Node, Now, Outbox};
+use blindrelay_proto::time::find_earliest;
+use blindrelay_proto::{Counters, Instant, Node, Now, Outbox};
 use rand::RngExt;
 
+use super::browser::Browser;
 use super::faults::{FaultTable, OTHER_SERVER};
 use super::{Clocks, Context};
 use crate::plan::{Member, create_generator};
 
 struct Clocked<N> {
     node: N,
+    /// With a browser, the links carry its QUIC packets and not the node's datagrams.
+    browser: Option<Box<Browser<N>>>,
     member: Member,
     clocks: Option<Arc<dyn Clocks>>,
     /// Whether a datagram has reached the node since it last advanced.
@@ -33,19 +37,28 @@ impl<N> Clocked<N> {
 impl<N: Node> Node for Clocked<N> {
     fn handle_datagram(&mut self, now: Now, source: SocketAddr, datagram: &mut [u8]) {
         self.has_input = true;
-        self.node.handle_datagram(self.get_local_now(now), source, datagram);
+        let now = self.get_local_now(now);
+        match &mut self.browser {
+            Some(browser) => browser.handle_packets(&mut self.node, now, source, datagram),
+            None => self.node.handle_datagram(now, source, datagram),
+        }
     }
 
     fn advance(&mut self, now: Now, outbox: &mut Outbox) {
         self.has_input = false;
-        self.node.advance(self.get_local_now(now), outbox);
+        let now = self.get_local_now(now);
+        self.node.advance(now, outbox);
+        if let Some(browser) = &mut self.browser {
+            browser.route_outbox(&self.node, now.instant, outbox);
+        }
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
         if self.has_input {
             return Some(Instant::ZERO);
         }
-        let timeout = self.node.poll_timeout()?;
+        let timeout =
+            find_earliest([self.node.poll_timeout(), self.browser.as_deref().and_then(Browser::poll_timeout)])?;
         Some(self.clocks.as_ref().map_or(timeout, |clocks| clocks.get_true_instant(self.member, timeout)))
     }
 }
@@ -77,7 +90,16 @@ impl<N: Node> EmulatedHost<N> {
         let clocks = context.clocks.clone();
         let node = create_node(context.get_local_now(member, now));
         let seed = create_generator(context.plan.scenario.seed, &format!("links of {member}"), seed_index).random();
-        Self(Impaired::new(Clocked { node, member, clocks, has_input: false }, seed))
+        Self(Impaired::new(Clocked { node, browser: None, member, clocks, has_input: false }, seed))
+    }
+
+    pub fn set_browser(&mut self, browser: Option<Box<Browser<N>>>) {
+        self.0.node_mut().browser = browser;
+    }
+
+    /// Returns the counters of the host's browser, if it has one.
+    pub fn get_browser_counters(&self) -> Counters {
+        self.0.node().browser.as_deref().map(Browser::get_counters).unwrap_or_default()
     }
 
     pub fn node(&self) -> &N {
@@ -158,6 +180,8 @@ impl<N: Node> Links for EmulatedHost<N> {
             for peer in named_servers.chain(blocked_relays) {
                 let impairment = conditions.get_impairment(member, peer, direction);
                 if let Some(address) = topology.get_address(peer).filter(|_| impairment != default) {
+                    let address =
+                        if self.0.node().browser.is_some() { topology.get_gateway_address(address) } else { address };
                     self.0.set_peer(address, direction, impairment);
                 }
             }

@@ -4,6 +4,7 @@
 //! and a [`ServerActor`] wraps one relay worker or roster node. Drivers pass the true time to both.
 
 mod administrator;
+mod browser;
 mod client;
 mod credentials;
 mod distributor;

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use blindrelay_client::OutgoingFrame;
 use blindrelay_client::node::driver::{Shutdown, accepts_input};
-use blindrelay_client::node::{CallEvent, CallNode, CallState};
+use blindrelay_client::node::{CallEvent, CallNode, CallState, TrustHolder};
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Instant, Now, Outbox};
 
+use super::browser::Browser;
 use super::client::{Activity, Client, Exit, Shared, Sink};
 use super::emulated_host::{EmulatedHost, Links};
 use super::transfer::DataSource;
@@ -51,6 +52,8 @@ impl Party {
             node.set_invites(vec![(entry.id, entry.psk.clone(), entry.expiry)]);
             node
         });
+        let is_browser = context.plan.is_browser(member);
+        host.set_browser(is_browser.then(|| Browser::new(&invite.bootstrap, CallNode::trust, shared.entropy.fork())));
         let start = context.get_run_time(now).max(RunTime::ZERO + plan.start);
         let sink = Sink::new(&context.plan, member, start);
         let recorder = SenderRecorder::new(SenderInfo { stream: None, instance });
@@ -164,6 +167,7 @@ impl Client for Party {
 
     fn finish(self: Box<Self>, shared: &mut Shared, now: Now, exit: Exit) {
         shared.add_counters("call", &self.host.node().counters());
+        shared.add_counters("call", &self.host.get_browser_counters());
         self.sink.finish(shared, shared.context.get_run_time(now), exit);
     }
 }

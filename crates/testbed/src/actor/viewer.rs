@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use blindrelay_client::node::driver::Shutdown;
-use blindrelay_client::node::{RelayFault, ViewerConfig, ViewerEnd, ViewerEvent, ViewerNode, ViewerState};
+use blindrelay_client::node::{RelayFault, TrustHolder, ViewerConfig, ViewerEnd, ViewerEvent, ViewerNode, ViewerState};
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Instant, Now, Outbox};
 
+use super::browser::Browser;
 use super::client::{Activity, Client, Exit, Shared, Sink};
 use super::emulated_host::{EmulatedHost, Links};
 use super::{Context, Progress};
@@ -20,8 +21,17 @@ fn create_host(shared: &mut Shared, now: Now, index: u32, instance: u32) -> Emul
     let (context, entropy) = (&shared.context, shared.entropy.fork());
     let zone = context.deployment.topology.get_zone(index);
     let access = shared.credentials.take_ticket(context, index);
+    let is_browser = context.plan.is_browser(Member::Viewer(index));
+    let browser = is_browser.then(|| Browser::new(&access.bootstrap, ViewerNode::trust, shared.entropy.fork()));
     let config = ViewerConfig { access, trust: None, zone, last_position: None };
-    EmulatedHost::new(context, Member::Viewer(index), instance.into(), now, |now| ViewerNode::new(config, now, entropy))
+    let mut host = EmulatedHost::new(context, Member::Viewer(index), instance.into(), now, |now| {
+        ViewerNode::new(config, now, entropy)
+    });
+    if is_browser {
+        host.node_mut().require_gateways();
+    }
+    host.set_browser(browser);
+    host
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -131,6 +141,7 @@ impl Client for Viewer {
 
     fn finish(self: Box<Self>, shared: &mut Shared, now: Now, exit: Exit) {
         let mut counters = self.host.node().counters();
+        counters.merge(&self.host.get_browser_counters());
         // A schedule has an upper bound on this counter, and `[expect]` fails for a field that is not reported.
         counters.add("handshake_repeated", 0);
         match (self.phase, self.state) {

@@ -22,7 +22,7 @@ use mio::{Events, Interest, Poll, Token};
 use super::pipe::{Status, WorkerConfig, write_message};
 use super::settings::Layout;
 use crate::actor::{Context, Generator, Network, Share, SocketId};
-use crate::plan::{Fault, Member};
+use crate::plan::{Fault, Member, Plan};
 use crate::record::{Histogram, Record, round_up_to_ms};
 
 /// Equals the granularity of the emulated links, so the tick adds nothing to the delay of an inbound datagram.
@@ -30,14 +30,14 @@ const TICK: Duration = Duration::from_millis(2);
 const STATUS_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_EVENT_COUNT: usize = 16_384;
 
-struct Sockets {
+struct Sockets<'a> {
     poll: Poll,
     sockets: Vec<Option<Socket>>,
     buffer: ReceiveBuffer,
     layout: Layout,
     /// The port of a key distributor.
     server_port: Option<u16>,
-    has_client_gro: bool,
+    plan: &'a Plan,
     opened_count: usize,
     record_file: File,
     /// Of the sockets that are closed.
@@ -46,7 +46,7 @@ struct Sockets {
     error: Option<anyhow::Error>,
 }
 
-impl Sockets {
+impl Sockets<'_> {
     fn bind_socket(&mut self, id: SocketId, member: Member) -> anyhow::Result<Socket> {
         self.opened_count += 1;
         let address = match self.server_port {
@@ -55,8 +55,12 @@ impl Sockets {
         };
         let mut socket =
             Socket::bind(address).with_context(|| format!("cannot bind the socket of {member} to {address}"))?;
-        if !self.has_client_gro && !member.is_process() {
+        if !self.plan.scenario.network.client_gro && !member.is_process() {
             socket.set_receive_offload(false);
+        }
+        // On loopback, a relay would receive a batch of acknowledgements for the cost of one.
+        if self.plan.is_browser(member) {
+            socket.disable_segmentation_offload();
         }
         socket.enable_timestamps()?;
         self.poll.registry().register(&mut SourceFd(&socket.as_raw_fd()), Token(id), Interest::READABLE)?;
@@ -68,7 +72,7 @@ impl Sockets {
     }
 }
 
-impl Network for Sockets {
+impl Network for Sockets<'_> {
     fn open(&mut self, id: SocketId, member: Member) {
         // The new socket is bound first, so that it cannot get the address of the old one.
         let socket = self.bind_socket(id, member);
@@ -142,7 +146,7 @@ pub fn run_generator(
         buffer: ReceiveBuffer::default(),
         layout: config.layout.clone(),
         server_port: share.distributor.map(|index| context.deployment.topology.distributors[index as usize].port()),
-        has_client_gro: context.plan.scenario.network.client_gro,
+        plan: &context.plan,
         opened_count: share.clients.map_or(0, |(residue, _)| residue as usize * 37),
         record_file: File::options().append(true).open(&config.record_path)?,
         counters: Counters::default(),

@@ -1,6 +1,6 @@
 //! What all processes of a run agree on: the scenario with its overrides, and where each node runs.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, ToSocketAddrs, UdpSocket};
 
 use anyhow::{Context, bail, ensure};
 use blindrelay_proto::Entropy;
@@ -65,10 +65,12 @@ impl Layout {
                 base_port,
             };
             let reservation = UdpSocket::bind((host, LOCAL_PORTS.start - 1))?;
-            layout
-                .create_topology(scenario)
-                .list_servers()
-                .try_for_each(|(_, address)| UdpSocket::bind(address).map(drop))?;
+            let topology = layout.create_topology(scenario);
+            topology.list_servers().try_for_each(|(_, address)| UdpSocket::bind(address).map(drop))?;
+            for relay in topology.relays.iter().filter(|_| scenario.network.has_browsers()) {
+                let address = topology.get_gateway_address(*relay);
+                UdpSocket::bind(address).and_then(|_| TcpListener::bind(address))?;
+            }
             std::io::Result::Ok((layout, reservation))
         };
         let result = (1..RESERVATION_ATTEMPT_COUNT).find_map(|_| reserve_layout().ok());
@@ -89,10 +91,9 @@ impl Layout {
                 "--server-hosts is {count}, but must be at least 1 and below the host count {host_count}"
             );
         }
-        let last_port = u32::from(self.base_port)
-            + scenario.cluster.relay_count
-            + scenario.cluster.roster_count
-            + scenario.cluster.distributor_count;
+        let server_count =
+            scenario.cluster.relay_count + scenario.cluster.roster_count + scenario.cluster.distributor_count;
+        let last_port = u32::from(self.base_port) + server_count * (1 + u32::from(scenario.network.has_browsers()));
         ensure!(
             self.base_port > 0 && last_port <= u16::MAX.into(),
             "--base-port {} leaves no room for the servers' ports",

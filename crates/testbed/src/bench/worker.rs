@@ -12,6 +12,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context as _, bail, ensure};
+use blindrelay_gateway::{Certificate, Gateway, GatewayConfig};
 use blindrelay_net::process::raise_descriptor_limit;
 use blindrelay_net::{EventLoop, Socket, get_now};
 use blindrelay_proto::{Counters, Entropy, Instant, Node, Now, Outbox};
@@ -26,7 +27,7 @@ use super::generator_loop::run_generator;
 use super::pipe::{Instruction, Job, Status, WorkerConfig, read_messages, write_message};
 use super::placement::pin_thread;
 use crate::actor::{Colluder, Context, Credentials, Generator, ServerActor};
-use crate::plan::{DRAIN_TIMEOUT, Deployment, Fault, Member, Plan, create_generator};
+use crate::plan::{DRAIN_TIMEOUT, Deployment, Fault, Member, Plan, SESSION_LIMITS, create_generator};
 use crate::record::{Record, RelaySample};
 use crate::tamper::{SAMPLED_BYTES_PER_SECOND, TapHandle};
 
@@ -55,7 +56,7 @@ fn run_job() -> anyhow::Result<()> {
     pin_thread(&config.cpus).context("cannot set the CPU affinity")?;
     raise_descriptor_limit()?;
     let scenario = config.workload.parse_scenario()?;
-    let deployment = Deployment::new(config.layout.create_topology(&scenario), scenario.seed);
+    let deployment = Deployment::for_scenario(config.layout.create_topology(&scenario), &scenario);
     let has_clients = matches!(&config.job, Job::Generator(share) if share.clients.is_some());
     let plan = if has_clients { Plan::new(scenario) } else { Plan::without_clients(scenario) };
     let credentials = match &config.job {
@@ -164,6 +165,26 @@ impl Worker {
         Server::start_with(config, wrap_relay).with_context(|| format!("cannot listen on {bind_address}"))
     }
 
+    /// Starts the gateway of the relay `member`. Within the relay's process, it shares that one's CPUs, usage and faults.
+    fn start_gateway(&self, member: Member) -> anyhow::Result<Gateway> {
+        let generated = rcgen::generate_simple_self_signed([])?;
+        let path = self.config.directory.join("certificate.pem");
+        std::fs::write(&path, generated.cert.pem() + &generated.signing_key.serialize_pem())?;
+        let mut node_address = self.get_bind_address(member);
+        let bind_address = self.context.deployment.topology.get_gateway_address(node_address);
+        if node_address.ip().is_unspecified() {
+            node_address.set_ip(std::net::Ipv4Addr::LOCALHOST.into());
+        }
+        let config = GatewayConfig {
+            bind_address,
+            node_address,
+            certificate: Some(Arc::new(Certificate::load(&path, &path)?)),
+            limits: SESSION_LIMITS,
+            thread_count: self.context.plan.scenario.cluster.relay_thread_count.into(),
+        };
+        Gateway::start(config).with_context(|| format!("cannot listen on {bind_address}"))
+    }
+
     /// Runs a colluding viewer for each worker of the relay `index`, until the process exits.
     fn start_colluders(&self, index: u32, server: &Server<ServerActor<RelayNode>>) -> io::Result<()> {
         for (worker_index, tap) in (0..).zip(server.call_workers(|actor, _| actor.tap().cloned()).into_iter().flatten())
@@ -185,6 +206,7 @@ impl Worker {
         let is_terminated = Arc::new(AtomicBool::new(false));
         signal_hook::flag::register(signal_hook::consts::SIGTERM, is_terminated.clone())?;
         let server = self.start_relay(member)?;
+        let gateway = context.plan.scenario.network.has_browsers().then(|| self.start_gateway(member)).transpose()?;
         let (mut next_load, mut next_sample, mut has_colluders) = (Instant::ZERO, context.origin, false);
         let mut needs_colluders = self.earlier_faults.iter().any(|fault| fault.is_forged_by(member));
         let mut saved_counters = Counters::default();
@@ -193,6 +215,7 @@ impl Worker {
             let forgery_counts =
                 server.call_workers(|actor, _| actor.tap().map_or(0, TapHandle::get_keyed_forgery_count));
             counters.add("keyed_forgery", forgery_counts.iter().sum());
+            gateway.iter().for_each(|gateway| counters.merge(&gateway.get_stats().counters));
             let mut increments = Counters::default();
             for (reason, count) in counters.iter() {
                 increments.add(reason, count.saturating_sub(saved_counters.get(reason)));

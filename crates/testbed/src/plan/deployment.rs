@@ -9,8 +9,8 @@ use blindrelay_client::store::{InviteEntry, create_invite_in_zone};
 use blindrelay_proto::distribution::ChannelRoot;
 use blindrelay_proto::id::{hash_parts, truncate};
 use blindrelay_proto::{
-    ChannelSecret, Contact, DistributorEntry, Entropy, Identity, Invite, Manifest, RelayEntry, Role, RosterEntry,
-    Serial, Signed, Signer, StreamId, SubscriberId, Ticket, Trust, UnixTime, ViewerAccess,
+    ChannelSecret, Contact, DistributorEntry, Entropy, Gateway, Identity, Invite, Manifest, NodeEndpoint, RelayEntry,
+    Role, RosterEntry, Serial, Signed, Signer, StreamId, SubscriberId, Ticket, Trust, UnixTime, ViewerAccess,
 };
 use blindrelay_relay::tree::list_parents;
 use blindrelay_roster::Records;
@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use super::{Member, Plan, create_generator};
+use crate::scenario::Scenario;
 
 /// The year 2200. A constant expiry gives every machine the same signed manifest.
 const EXPIRY: UnixTime = UnixTime(7_258_118_400);
@@ -55,6 +56,11 @@ impl Topology {
         }
     }
 
+    /// Returns where the relay at `address` serves WebTransport. These ports follow those of all servers.
+    pub fn get_gateway_address(&self, address: SocketAddr) -> SocketAddr {
+        SocketAddr::new(address.ip(), address.port() + (self.relays.len() + self.rosters.len()) as u16)
+    }
+
     /// Returns the index of the relay at `address`.
     pub fn find_relay(&self, address: SocketAddr) -> Option<u16> {
         self.relays.iter().position(|relay| *relay == address).map(|index| index as u16)
@@ -86,6 +92,15 @@ fn derive_identity(secret: u64, label: &str) -> Identity {
 impl Deployment {
     /// Derives the organization of `secret`. The ranking of relays depends on it.
     pub fn new(topology: Topology, secret: u64) -> Self {
+        Self::with_gateways(topology, secret, false)
+    }
+
+    /// Derives the organization of a run of `scenario`.
+    pub fn for_scenario(topology: Topology, scenario: &Scenario) -> Self {
+        Self::with_gateways(topology, scenario.seed, scenario.network.has_browsers())
+    }
+
+    fn with_gateways(topology: Topology, secret: u64, has_gateways: bool) -> Self {
         let organization = derive_identity(secret, "organization");
         let (mut relays, mut roster, mut distributors) = (Vec::new(), Vec::new(), Vec::new());
         for (member, address) in topology.list_servers() {
@@ -93,7 +108,12 @@ impl Deployment {
             let (contact, signing_key) = (Contact { address, key: keys.exchange }, keys.signing);
             match member {
                 Member::Relay(index) => {
-                    relays.push(RelayEntry::new(contact, signing_key, topology.get_zone(index).unwrap_or_default()))
+                    let mut relay = RelayEntry::new(contact, signing_key, topology.get_zone(index).unwrap_or_default());
+                    if has_gateways {
+                        let url = format!("https://{}/", topology.get_gateway_address(address));
+                        relay.alternatives.push(NodeEndpoint::Gateway(Gateway { url, certificate_hash: None }));
+                    }
+                    relays.push(relay);
                 }
                 Member::Distributor(_) => distributors.push(DistributorEntry::new(contact, signing_key)),
                 _ => roster.push(RosterEntry::new(contact, signing_key)),

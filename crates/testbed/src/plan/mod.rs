@@ -6,6 +6,7 @@ mod audience;
 mod calls;
 mod deployment;
 mod fault_scheduler;
+mod gateways;
 #[cfg(test)]
 mod tests;
 
@@ -16,6 +17,7 @@ use blindrelay_proto::id::hash_parts;
 pub use calls::CallPlan;
 pub use deployment::{Deployment, Topology};
 pub use fault_scheduler::{Fault, FaultScheduler, Step};
+pub(crate) use gateways::{SESSION_LIMITS, create_certificate};
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -114,6 +116,18 @@ impl Plan {
             Member::Caller(index) => self.calls[index as usize].caller_link,
             Member::Listener(index) => self.calls[index as usize].listener_link,
         }
+    }
+
+    /// Returns whether `member` is a viewer or call party that uses WebTransport.
+    pub fn is_browser(&self, member: Member) -> bool {
+        // These are points of additive recurrences, whose steps are independent of those of links and media.
+        let (index, squared_step) = match member {
+            Member::Viewer(index) => (index, 3.0),
+            Member::Caller(index) => (index, 7.0),
+            Member::Listener(index) => (index, 13.0),
+            _ => return false,
+        };
+        (f64::from(index) * f64::sqrt(squared_step)).fract() < self.scenario.network.get_browser_share()
     }
 
     /// Returns the sorted indices of the relays that a client on the profile with `index` cannot reach.

@@ -189,15 +189,47 @@ pub struct Network {
     pub publisher: Option<String>,
     /// The shares of viewers and call parties by profile. They are normalized to a sum of 1.
     pub clients: BTreeMap<String, f64>,
+    /// The shares of viewers and call parties by carrier. Without any, all use UDP.
+    pub carriers: BTreeMap<Carrier, f64>,
     /// Whether the sockets of viewers and call parties use UDP receive offload.
     pub client_gro: bool,
     /// The rate of one queue for all that a relay sends. 0 is unlimited.
     pub relay_egress_kbps: f64,
 }
 
+/// What carries the datagrams of a viewer or call party.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize, strum::Display)]
+#[serde(rename_all = "lowercase")]
+#[strum(serialize_all = "lowercase")]
+pub enum Carrier {
+    /// As a native client.
+    Udp,
+    /// As a browser.
+    WebTransport,
+}
+
+impl Network {
+    /// Returns the share of viewers and call parties that are browsers, from 0 to 1.
+    pub fn get_browser_share(&self) -> f64 {
+        self.carriers.get(&Carrier::WebTransport).map_or(0.0, |share| share / self.carriers.values().sum::<f64>())
+    }
+
+    /// Returns whether the relays must serve WebTransport.
+    pub fn has_browsers(&self) -> bool {
+        self.get_browser_share() > 0.0
+    }
+}
+
 impl Default for Network {
     fn default() -> Self {
-        Self { backbone: None, publisher: None, clients: BTreeMap::new(), client_gro: true, relay_egress_kbps: 0.0 }
+        Self {
+            backbone: None,
+            publisher: None,
+            clients: BTreeMap::new(),
+            carriers: BTreeMap::new(),
+            client_gro: true,
+            relay_egress_kbps: 0.0,
+        }
     }
 }
 

@@ -29,6 +29,8 @@ fn invalid_input_gives_one_line_with_the_cause() {
         ("duration_s = 20", "duration_s = nan", "duration_s is NaN"),
         ("media = \"call\"", "media = \"a\\nb\"", "there is no [media.a\\nb]"),
         ("home = 0.4", "house = 0.4", "there is no [link.house]"),
+        ("[network]", "[network]\ncarriers = { quic = 1 }", "expected `udp` or `webtransport`"),
+        ("[network]", "[network]\ncarriers = { udp = 0 }", "every share in network.carriers is 0"),
         ("relay:busiest", "relay:busy", "unknown target `relay:busy`"),
         ("relay:busiest", "publisher:news", "there is no broadcast named `news`"),
         ("at_s = 10", "at_s = 21", "at_s is 21"),

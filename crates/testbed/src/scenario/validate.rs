@@ -129,12 +129,15 @@ fn validate_network(scenario: &Scenario) -> Result<(), String> {
     for (key, name) in [("network.backbone", &network.backbone), ("network.publisher", &network.publisher)] {
         name.iter().try_for_each(|name| check_reference(key, name, "link", &scenario.links))?;
     }
-    for (name, &share) in &network.clients {
-        check_reference("network.clients", name, "link", &scenario.links)?;
-        check_range(&format!("network.clients.{name}"), share, 0.0, 1e9)?;
-    }
-    if !network.clients.is_empty() && network.clients.values().all(|&share| share == 0.0) {
-        return Err("every share in network.clients is 0".to_owned());
+    network.clients.keys().try_for_each(|name| check_reference("network.clients", name, "link", &scenario.links))?;
+    check_shares("network.clients", &network.clients)?;
+    check_shares("network.carriers", &network.carriers)
+}
+
+fn check_shares(key: &str, shares: &BTreeMap<impl std::fmt::Display, f64>) -> Result<(), String> {
+    shares.iter().try_for_each(|(name, &share)| check_range(&format!("{key}.{name}"), share, 0.0, 1e9))?;
+    if !shares.is_empty() && shares.values().all(|&share| share == 0.0) {
+        return Err(format!("every share in {key} is 0"));
     }
     Ok(())
 }

@@ -1,7 +1,7 @@
 //! `blindrelay sim`: the scenarios, actors and state machines of `bench`, on virtual time.
 //!
-//! One seed gives one history, down to the bytes of every datagram. Nodes compute in no time, so the simulator
-//! measures protocols and not CPU cost. Only `relay_slowdown` and `publisher_handshakes_per_s` model that cost.
+//! One seed gives one history, down to the bytes of every datagram outside QUIC. Nodes compute in no time, so the
+//! simulator measures protocols and not CPU cost. Only `relay_slowdown` and `publisher_handshakes_per_s` model that cost.
 
 mod bottleneck;
 mod clocks;
@@ -10,6 +10,7 @@ mod network;
 mod process;
 mod random;
 mod sweep;
+mod tunnels;
 mod world;
 
 use std::io::{self, Write};

@@ -14,11 +14,14 @@ use blindrelay_roster::{MemoryStorage, RosterConfig, RosterNode};
 
 use super::cpu::{HandshakeThreads, WorkerThread};
 use super::network::Port;
+use super::tunnels::Tunnels;
 use crate::actor::{Colluder, Context, Generator, Network, ServerActor, SocketId};
 use crate::plan::{Fault, Member};
 use crate::record::{Record, RelaySample, lock};
 use crate::tamper::TapHandle;
 
+/// A relay's socket for WebTransport. Its own has the ID 0.
+pub(super) const GATEWAY_SOCKET: SocketId = 1;
 /// A draining relay exits after this time at the latest.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// An fsync takes between 1 ms and this time.
@@ -44,6 +47,8 @@ pub(super) struct Relay {
     pub workers: Vec<ServerActor<RelayNode>>,
     /// One for each worker, or none if workers compute in no time.
     threads: Vec<WorkerThread>,
+    /// `None` in a run without browsers.
+    tunnels: Option<Tunnels>,
     index: u32,
     instance: u32,
     drain_deadline: Option<Instant>,
@@ -89,7 +94,17 @@ impl Relay {
         let mut workers: Vec<ServerActor<RelayNode>> = (0..worker_count).map(create_worker).collect();
         let availability = WorkerAvailability::new(worker_count);
         workers.iter_mut().for_each(|worker| worker.as_mut().set_worker_availability(availability.clone()));
-        Self { workers, threads, index, instance, drain_deadline: None }
+        let tunnels = scenario.network.has_browsers().then(|| Tunnels::new(worker_count, entropy));
+        Self { workers, threads, tunnels, index, instance, drain_deadline: None }
+    }
+
+    fn handle_datagram(&mut self, now: Now, socket: SocketId, source: SocketAddr, datagram: &mut [u8]) {
+        let worker_count = self.workers.len();
+        let mut deliver = create_datagram_handler(now, &mut self.workers, &mut self.threads);
+        match self.tunnels.as_mut().filter(|_| socket == GATEWAY_SOCKET) {
+            Some(tunnels) => tunnels.handle_packet(now.instant, source, datagram, deliver),
+            None => deliver(usize::from(datagram.get(1).copied().unwrap_or(0)) % worker_count, source, datagram),
+        }
     }
 
     fn poll_worker_timeout(&self, index: usize) -> Option<Instant> {
@@ -119,6 +134,18 @@ impl Relay {
             sample.backbone_bytes += stats.backbone_bytes;
         }
         sample
+    }
+}
+
+/// Returns a function that passes a datagram to the worker with an index, through its thread if it has one.
+fn create_datagram_handler(
+    now: Now,
+    workers: &mut [ServerActor<RelayNode>],
+    threads: &mut [WorkerThread],
+) -> impl FnMut(usize, SocketAddr, &mut [u8]) {
+    move |index, source, datagram| match threads.get_mut(index) {
+        Some(thread) => thread.queue_datagram(source, datagram),
+        None => workers[index].handle_datagram(now, source, datagram),
     }
 }
 
@@ -194,13 +221,7 @@ impl Process {
     ) {
         for datagram in datagrams {
             match self {
-                Self::Relay(Relay { workers, threads, .. }) => {
-                    let index = usize::from(datagram.get(1).copied().unwrap_or(0)) % workers.len();
-                    match threads.get_mut(index) {
-                        Some(thread) => thread.queue_datagram(source, datagram),
-                        None => workers[index].handle_datagram(now, source, datagram),
-                    }
-                }
+                Self::Relay(relay) => relay.handle_datagram(now, socket, source, datagram),
                 Self::Roster(roster) => roster.actor.handle_datagram(now, source, datagram),
                 Self::Generator(generator, _) => generator.handle_datagram(now, socket, source, datagram),
                 Self::Colluder(colluder) => colluder.handle_datagram(now, source, datagram),
@@ -223,7 +244,23 @@ impl Process {
                         Some(thread) => thread.run_step(now, &mut relay.workers[index], outbox),
                         None => relay.workers[index].advance(now, outbox),
                     }
+                    if let Some(tunnels) = &mut relay.tunnels {
+                        tunnels.route_outbox(
+                            now.instant,
+                            index,
+                            relay.workers[index].as_mut().accepts_viewers(),
+                            outbox,
+                        );
+                    }
                     port.send(0, outbox);
+                }
+                if let Some(tunnels) = &mut relay.tunnels {
+                    tunnels.advance(
+                        now.instant,
+                        outbox,
+                        create_datagram_handler(now, &mut relay.workers, &mut relay.threads),
+                    );
+                    port.send(GATEWAY_SOCKET, outbox);
                 }
             }
             Self::Roster(roster) => roster.advance(now, outbox),
@@ -243,7 +280,9 @@ impl Process {
         match self {
             Self::Relay(relay) => {
                 let timeouts = (0..relay.workers.len()).map(|index| relay.poll_worker_timeout(index));
-                find_earliest(timeouts.chain([relay.drain_deadline]))
+                find_earliest(
+                    timeouts.chain([relay.drain_deadline, relay.tunnels.as_ref().and_then(Tunnels::poll_timeout)]),
+                )
             }
             Self::Roster(roster) => find_earliest([roster.actor.poll_timeout(), roster.sync_end]),
             Self::Generator(generator, threads) => find_earliest([generator.poll_timeout(), threads.poll_timeout()]),
@@ -255,6 +294,7 @@ impl Process {
     pub fn finish(self, now: Now, record: &mut Record) {
         match self {
             Self::Relay(relay) => {
+                relay.tunnels.iter().for_each(|tunnels| record.add_counters("relay", &tunnels.get_counters()));
                 for mut worker in relay.workers {
                     let mut counters = worker.as_mut().get_stats().counters;
                     counters.add("keyed_forgery", worker.tap().map_or(0, TapHandle::get_keyed_forgery_count));

@@ -16,7 +16,7 @@ use super::bottleneck::{SharedQueue, ZoneQueues};
 use super::clocks::SkewedClocks;
 use super::cpu::HandshakeThreads;
 use super::network::{Batch, Port, ProcessId, Wire, get_server_address};
-use super::process::{Process, Relay, Roster, Traffic};
+use super::process::{GATEWAY_SOCKET, Process, Relay, Roster, Traffic};
 use crate::actor::{Clocks, Colluder, Context, Credentials, Generator, ServerActor, Share};
 use crate::check::leak::Searcher;
 use crate::media::{MediaPool, MediaSource};
@@ -108,7 +108,7 @@ impl<'a> World<'a> {
             fault_config.bottleneck.clone().map(|bottleneck| SharedQueue::new(bottleneck, START + WARM_UP));
         wire.zone_queues =
             simulator.zone_link.as_ref().map(|link| ZoneQueues::new(link, cluster.zone_count, START + WARM_UP));
-        let deployment = Deployment::new(topology, seed);
+        let deployment = Deployment::for_scenario(topology, scenario);
         let disk = MemoryStorage::from(deployment.create_roster_history(&plan));
         Self {
             fault_scheduler: FaultScheduler::new(&plan),
@@ -272,6 +272,10 @@ impl<'a> World<'a> {
         self.members.insert(member, (id, instance));
         if let Some(address) = context.deployment.topology.get_address(member) {
             self.wire.bind_socket((id, 0), member, Some(address));
+            if matches!(member, Member::Relay(_)) && context.plan.scenario.network.has_browsers() {
+                let address = context.deployment.topology.get_gateway_address(address);
+                self.wire.bind_socket((id, GATEWAY_SOCKET), member, Some(address));
+            }
             self.start_colluders(member);
         }
     }

@@ -8,13 +8,14 @@ mod tests;
 
 use std::ops::RangeInclusive;
 
+use blindrelay_proto::codec;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use initiator::Initiator;
 pub use initiator::RetryPolicy;
 pub(crate) use responder::{Responder, Verdict};
 
-use crate::packet::{ConnectionId, PROTOCOL_VERSION};
+use crate::packet::{ConnectionId, PREFIX_LENGTH, PROTOCOL_VERSION, PacketType, decode_prefix};
 use crate::{DropReason, Features, ResumptionProof};
 
 /// The longest answer that a handshake response is certain to carry.
@@ -76,6 +77,12 @@ struct ResponsePayload<'a> {
     features: Features,
     load: u32,
     answer: &'a [u8],
+}
+
+/// Returns whether `datagram` starts the handshake of a viewer, which any worker of a relay can answer.
+pub fn is_viewer_initiation(datagram: &[u8]) -> bool {
+    matches!(decode_prefix(datagram), Some((PacketType::Initiation, _)))
+        && matches!(codec::decode_prefix(&datagram[PREFIX_LENGTH..]), Ok((Initiation { is_viewer: true, .. }, _)))
 }
 
 /// Returns the protocol versions that the `body` of a version refusal names.

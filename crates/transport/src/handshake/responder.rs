@@ -286,7 +286,7 @@ impl Responder {
 
     /// An IPv6 source is its /64 prefix, since one host commonly has all of it.
     fn get_bucket_index(&self, address: IpAddr) -> usize {
-        let tag = match address {
+        let tag = match address.to_canonical() {
             IpAddr::V4(address) => self.cookie_key.compute_tag(&address.octets()),
             IpAddr::V6(address) => self.cookie_key.compute_tag(&address.octets()[..8]),
         };

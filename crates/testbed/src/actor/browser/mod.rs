@@ -1,0 +1,82 @@
+//! A client's node in an emulated browser: its datagrams travel in QUIC, through the same router as the player's.
+
+mod connector;
+
+use std::net::SocketAddr;
+
+use blindrelay_client::node::tunnel::{Carrier, TunnelAction, TunnelRouter};
+use blindrelay_proto::time::find_earliest;
+use blindrelay_proto::{Bootstrap, Counters, Entropy, Instant, Node, Now, Outbox, Trust};
+
+use self::connector::Connector;
+
+/// The carrier of one client `N`. Its methods take the client's local time.
+pub struct Browser<N> {
+    router: TunnelRouter,
+    connector: Connector,
+    get_trust: fn(&N) -> &Trust,
+    /// The QUIC packets since the last `advance`.
+    packets: Outbox,
+    sent_count: u64,
+    received_count: u64,
+}
+
+impl<N: Node> Browser<N> {
+    pub fn new(bootstrap: &Bootstrap, get_trust: fn(&N) -> &Trust, mut entropy: Entropy) -> Box<Self> {
+        Box::new(Self {
+            router: TunnelRouter::new(Carrier::WebTransport, bootstrap, entropy.fork()),
+            connector: Connector::new(entropy),
+            get_trust,
+            packets: Outbox::default(),
+            sent_count: 0,
+            received_count: 0,
+        })
+    }
+
+    /// Processes a UDP payload from the gateway at `source`.
+    pub fn handle_packets(&mut self, node: &mut N, now: Now, source: SocketAddr, packets: &mut [u8]) {
+        self.received_count += 1;
+        self.connector.handle_packets(now.instant, source, packets, &mut self.packets, |tunnel, message| {
+            self.router.handle_message(now.instant, tunnel, message, |source, datagram| {
+                node.handle_datagram(now, source, datagram);
+            });
+        });
+    }
+
+    /// Replaces the datagrams of `node` in `outbox` with QUIC packets.
+    pub fn route_outbox(&mut self, node: &N, now: Instant, outbox: &mut Outbox) {
+        self.connector.advance(now, &mut self.router, &mut self.packets);
+        self.router.update_directory((self.get_trust)(node));
+        self.router.route_outbox(now, outbox);
+        outbox.clear();
+        while let Some(action) = self.router.poll_action() {
+            match action {
+                TunnelAction::Open { tunnel, gateway, .. } => {
+                    let address = gateway.url.trim_start_matches("https://").trim_end_matches('/').parse();
+                    self.connector.open_tunnel(now, tunnel, address.expect("the deployment's URLs hold addresses"));
+                }
+                TunnelAction::Send { tunnel, message } => {
+                    self.connector.send_datagram(now, tunnel, &message, &mut self.packets);
+                }
+                TunnelAction::Close { tunnel } => self.connector.close_tunnel(now, tunnel, &mut self.packets),
+            }
+        }
+        for transmit in self.packets.iter() {
+            self.sent_count += transmit.datagrams().len() as u64;
+            transmit.datagrams().for_each(|packet| outbox.push(transmit.destination, packet));
+        }
+        self.packets.clear();
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        find_earliest([self.router.poll_timeout(), self.connector.poll_timeout()])
+    }
+
+    pub fn get_counters(&self) -> Counters {
+        let mut counters = self.connector.counters.clone();
+        counters.merge(self.router.counters());
+        counters.add("quic_packet_sent", self.sent_count);
+        counters.add("quic_packet_received", self.received_count);
+        counters
+    }
+}

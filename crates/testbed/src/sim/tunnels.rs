@@ -1,0 +1,88 @@
+//! The WebTransport servers of one simulated relay.
+//!
+//! TLS draws its keys from the system, so the bytes of QUIC packets differ between runs. Their lengths and times do not.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use blindrelay_carrier::web_transport::{Server, ServerConfig};
+use blindrelay_carrier::{Carrier, Event, SessionId, SessionTable, TunnelSwitch, WorkerWaker};
+use blindrelay_proto::time::find_earliest;
+use blindrelay_proto::{Counters, Entropy, Instant, Outbox, Transmit};
+
+use crate::plan::{SESSION_LIMITS, create_certificate};
+
+pub(super) struct Tunnels {
+    /// One for each worker.
+    servers: Vec<(Server, TunnelSwitch)>,
+    table: Arc<SessionTable>,
+}
+
+fn queue_datagrams(server: &mut Server, now: Instant, id: SessionId, transmit: Transmit<'_>) {
+    transmit.datagrams().for_each(|datagram| server.queue_datagram(now, id, datagram));
+}
+
+impl Tunnels {
+    pub fn new(worker_count: u8, entropy: &mut Entropy) -> Self {
+        // Unlike those of ECDSA, these signatures have a constant length.
+        let config = ServerConfig::new(create_certificate(&rcgen::PKCS_ED25519));
+        let table = Arc::new(SessionTable::new(SESSION_LIMITS));
+        let switches = TunnelSwitch::create_group((0..worker_count).map(|_| Box::new(|| {}) as WorkerWaker), &table);
+        let servers = (0..worker_count).map(|index| Server::new(&config, index, table.clone(), entropy));
+        Self { servers: servers.zip(switches).collect(), table }
+    }
+
+    /// Passes each datagram in the QUIC `packet` to `handle_datagram`, with the index of its worker and its source.
+    pub fn handle_packet(
+        &mut self,
+        now: Instant,
+        source: SocketAddr,
+        packet: &[u8],
+        mut handle_datagram: impl FnMut(usize, SocketAddr, &mut [u8]),
+    ) {
+        // The first byte of the connection ID, in a long or a short header.
+        let ([0x80..=0xff, _, _, _, _, _, steering_byte, ..] | [_, steering_byte, ..]) = *packet else { return };
+        let index = usize::from(steering_byte) % self.servers.len();
+        let (server, switch) = &mut self.servers[index];
+        server.handle_packet(now, (source, None), packet, &mut |id, event| {
+            switch.handle_event((Carrier::WebTransport, id), event, |source, datagram| {
+                handle_datagram(index, source, datagram)
+            });
+        });
+    }
+
+    /// Takes the datagrams for sessions out of the `outbox` of the worker `index`.
+    pub fn route_outbox(&mut self, now: Instant, index: usize, accepts_viewers: bool, outbox: &mut Outbox) {
+        let (server, switch) = &mut self.servers[index];
+        switch.accepts_viewers = accepts_viewers;
+        switch.route_outbox(outbox, |_, id, transmit| queue_datagrams(server, now, id, transmit));
+    }
+
+    /// Passes on what the workers have for each other, and appends all QUIC packets that are due to `outbox`.
+    pub fn advance(
+        &mut self,
+        now: Instant,
+        outbox: &mut Outbox,
+        mut handle_datagram: impl FnMut(usize, SocketAddr, &mut [u8]),
+    ) {
+        for (index, (server, switch)) in self.servers.iter_mut().enumerate() {
+            let mut deliver = |source, datagram: &mut [u8]| handle_datagram(index, source, datagram);
+            switch.read_mailbox(&mut deliver, |_, id, transmit| queue_datagrams(server, now, id, transmit));
+            let mut handle_event =
+                |id, event: Event<'_>| switch.handle_event((Carrier::WebTransport, id), event, &mut deliver);
+            server.advance(now, 1, &mut handle_event, |transmit, packet| outbox.push(transmit.destination, packet));
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        let timeouts = self
+            .servers
+            .iter()
+            .map(|(server, switch)| switch.has_mail().then_some(Instant::ZERO).or(server.poll_timeout()));
+        find_earliest(timeouts)
+    }
+
+    pub fn get_counters(&self) -> Counters {
+        self.table.get_counters()
+    }
+}
