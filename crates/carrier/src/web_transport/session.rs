@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindrelay_proto::Instant;
+use blindrelay_proto::gateway_message::PADDING_DATAGRAM;
 use blindrelay_proto::time::find_earliest;
 use quinn_proto::{Connection, Dir, Event as QuicEvent, ReadError, SendDatagramError, Side, StreamId, Transmit};
 
@@ -200,7 +201,7 @@ impl Session {
             match (&self.phase, &*datagram) {
                 (Phase::Open(permit), [SESSION_STREAM_INDEX, payload @ ..]) => {
                     self.redundancy = None;
-                    if permit.check_datagram(now, payload) {
+                    if payload != PADDING_DATAGRAM && permit.check_datagram(now, payload) {
                         handle_event(Event::Datagram(payload));
                     }
                 }
