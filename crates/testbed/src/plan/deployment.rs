@@ -58,7 +58,7 @@ impl Topology {
 
     /// Returns where the relay at `address` serves WebTransport. These ports follow those of all servers.
     pub fn get_gateway_address(&self, address: SocketAddr) -> SocketAddr {
-        SocketAddr::new(address.ip(), address.port() + (self.relays.len() + self.rosters.len()) as u16)
+        SocketAddr::new(address.ip(), address.port() + self.list_servers().count() as u16)
     }
 
     /// Returns the index of the relay at `address`.
