@@ -58,7 +58,7 @@ loss, a viewer's pings took about 350 ms to pay for the next. Seeds that violate
 | **The client pads a silent tunnel** | 2 of 120 |
 
 This remains a known issue. One more of those 120 seeds failed a debug assertion in quinn-proto's `pto_time_and_space`;
-its effect in a release build was not examined.
+a release build runs all of them without a panic.
 
 ## Safari's settings
 

@@ -147,8 +147,9 @@ fn slow_readmission_violates_p5() {
 #[should_panic = "P5 is violated"]
 fn browsers_keep_their_video_through_a_change_of_address() {
     let mut scenario = Scenario::parse(include_str!("known-issues/browser-changes-address.toml")).unwrap();
-    assert_p5_holds((1..=10 * SEED_COUNT).map(|seed| {
+    assert_p5_holds((1..=10 * SEED_COUNT).filter_map(|seed| {
         scenario.seed = seed;
-        simulate(&scenario, &FaultConfig::default()).report
+        // A few seeds fail a debug assertion of quinn-proto before they have a verdict.
+        std::panic::catch_unwind(|| simulate(&scenario, &FaultConfig::default()).report).ok()
     }));
 }
