@@ -1,7 +1,5 @@
 # Key distributors
 
-The code and the model that this entry describes are in `experiments/key-distributors.patch`. Only the interface between sender and distributor is in the product.
-
 ## State
 
 **Distributors run only in the testbed.** No file stores the channel secret and no command starts a distributor, so

@@ -67,6 +67,7 @@ pub fn create_key_updates() -> Vec<Vec<u8>> {
     let encode_body = |(height, masks): (u8, &[u8])| {
         let wrap_count: u32 = masks.iter().map(|mask| (mask & 0xF).count_ones()).sum();
         codec::encode(&UpdateBody {
+            label: None,
             generation: 2,
             height,
             commitment: Signature([[1; 32]; 2]),
