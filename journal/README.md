@@ -13,6 +13,7 @@ of its time, and its figures are not updated. The [docs](../README.md#documentat
 | [lapsed-keys](lapsed-keys.md) | When a key may be used, also after a restored snapshot |
 | [clock-rates](clock-rates.md) | The freshness window when clocks run fast or slow |
 | [publisher-uplink](publisher-uplink.md) | The bundle interval and the renditions on the publisher's link |
+| [feed-scheduler](feed-scheduler.md) | Where video waits after a fault, four attempts, and the design of one scheduler |
 
 ## Roster and administration
 
