@@ -52,4 +52,5 @@ subscriber whom the list records as ever removed; `remove` does so after its con
 `crates/roster/tests/roster/witnesses.rs`, `node_merges_only_its_own_unchanged_receipt_from_a_publisher_of_that_channel`, and
 `crates/cli/tests/commands/rollbacks.rs`.
 
-A readmission during a rollback that nothing had noticed was voided when the lost removal returned, until [readmissions took the Unix time](readmission-order.md).
+**Open.** A readmission during a rollback that nothing has noticed yet gets a serial below that of a lost later removal, and is voided when the removal
+returns. That errs toward refusing access, and [a fix was reverted](readmission-order.md). `readmission_during_an_unnoticed_rollback_survives_the_lost_removal` is expected to fail.

@@ -9,7 +9,7 @@ Removals [already took their serials from the Unix time](bug-removal-misses-lost
 | --- | --- |
 | The readmission raises the register to the clock | Still not built. Of two concurrent readmissions, one voids the other's ticket |
 | The ticket takes its serial from the clock | A concurrent removal, or one with a slower clock, misses it |
-| The same, and the roster stores that serial | Chosen. A removal exceeds the stored serial, which makes it a hybrid logical clock |
+| The same, and the roster stores that serial | Built, and reverted. A removal exceeds the stored serial, which makes it a hybrid logical clock |
 
 A readmission writes the serial and then reads the register. A removal writes the register and then reads the serial. Reading the serial only before the removal
 was rejected without a build: a whole readmission fits between that read and the write, and leaves a valid ticket under a removed register. A removal that is interrupted
@@ -30,6 +30,7 @@ subscriber one more roster entry. Seven commands each, with debug builds and one
 | `subscriber remove` | 52 to 101, median 61 | 59 to 68, median 64 |
 | `subscriber readmit` | 56 to 113, median 86 | 279 to 1,004, median 481 |
 
-**Tests.** `readmission_during_an_unnoticed_rollback_survives_the_lost_removal` fails without the fix. `readmission_with_a_fast_clock_does_not_outlive_a_removal_with_a_slow_one`,
-`removal_voids_a_ticket_that_was_readmitted_while_every_clock_was_fast` and `subscriber_stays_a_holder_when_a_removal_from_before_the_readmission_returns` guard P3.
-One of them fails for each of four mutations: no read after the removal's write, no serial from the list, the administrator's clock alone, and no missed holders in a listing.
+**Decision: reverted.** The design passed its tests, and an independent model's review then weighed the two faults. Without it, a rollback refuses a
+subscriber who should play, and a second `readmit` repairs that. With it, a rollback and a slow clock let a removed ticket play, which breaks P3 and which nobody
+notices. The wrong guess was that fixing a listed fault is always a gain. The wait of up to 1 s would also keep a membership service from answering within 500 ms.
+`readmission_during_an_unnoticed_rollback_survives_the_lost_removal` is expected to fail. The design is in `experiments/readmission-clock.patch`.

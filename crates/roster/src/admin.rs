@@ -163,21 +163,13 @@ impl AdminNode {
     /// Returns `now.wall`, unless it is ahead of or behind every node that has
     /// answered a read: then it is the nearest node's time. So one wrong clock among this host and two nodes has no effect.
     pub fn get_corrected_time(&self, now: Now) -> UnixTime {
-        match (self.iterate_node_times(now).min(), self.iterate_node_times(now).max()) {
+        let times =
+            || self.node_times.values().map(|time| time.wall.0.saturating_add((now.instant - time.instant).as_secs()));
+        match (times().min(), times().max()) {
             (Some(min_time), _) if now.wall.0 < min_time => UnixTime(min_time),
             (_, Some(max_time)) if now.wall.0 > max_time.saturating_add(NODE_TIME_ERROR_S) => UnixTime(max_time),
             _ => now.wall,
         }
-    }
-
-    /// Returns the earliest time among this host and the nodes that have answered a read. It is not ahead of the true
-    /// time unless all of those clocks are.
-    pub fn get_earliest_time(&self, now: Now) -> UnixTime {
-        UnixTime(self.iterate_node_times(now).fold(now.wall.0, u64::min))
-    }
-
-    fn iterate_node_times(&self, now: Now) -> impl Iterator<Item = u64> {
-        self.node_times.values().map(move |time| time.wall.0.saturating_add((now.instant - time.instant).as_secs()))
     }
 
     /// Installs `tap` beneath link encryption.

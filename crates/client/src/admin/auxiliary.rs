@@ -24,7 +24,7 @@ const ISSUERS: &str = "blindrelay issuers";
 /// delivery of that ticket is confirmed.
 const RENEWALS: &str = "blindrelay renewals";
 /// A member of every set that is not empty. Reading it saves the listing of an empty set, which scans a node's log.
-pub(super) const SENTINEL: SubscriberId = SubscriberId([0; 16]);
+const SENTINEL: SubscriberId = SubscriberId([0; 16]);
 const HALF_ID_LENGTH: usize = 8;
 
 /// What the roster records about the tickets of one subscriber.
@@ -65,7 +65,7 @@ impl RosterClient {
         self.merge_registers(timeout, table, entries.collect()).await
     }
 
-    pub async fn read_set(&self, timeout: Duration, table: StreamId) -> Result<Vec<SubscriberId>, AdminError> {
+    async fn read_set(&self, timeout: Duration, table: StreamId) -> Result<Vec<SubscriberId>, AdminError> {
         if self.read_registers(timeout, table, vec![SENTINEL]).await?[0] == Register::default() {
             return Ok(Vec::new());
         }

@@ -6,7 +6,6 @@
 mod aliases;
 mod auxiliary;
 mod channel;
-mod readmissions;
 mod registers;
 mod relay_probe;
 mod roster;

@@ -120,11 +120,6 @@ impl RosterClient {
         Ok(precise_time.unwrap_or(Duration::from_secs(corrected_time.0)))
     }
 
-    /// Returns the serial of the earliest time among this host and the nodes that have answered a read.
-    pub async fn get_earliest_clock_serial(&self) -> Result<Serial, Error> {
-        self.0.call(|dispatcher, now| get_clock_serial(dispatcher.node.get_earliest_time(now))).await
-    }
-
     /// Waits until the Unix time has reached `serial`, unless that takes longer than `max_lead`.
     async fn wait_for_serial(&self, serial: Serial, max_lead: Duration) -> Result<(), Error> {
         match Duration::from_secs(serial.0.into()).checked_sub(self.get_corrected_time().await?) {
@@ -250,7 +245,8 @@ impl RosterClient {
         let time_s = self.get_corrected_time().await?.as_secs();
         let local_time_s = get_now().wall.0;
         let clock_serial = get_clock_serial(UnixTime(local_time_s.clamp(time_s, time_s + MAX_CLOCK_LEAD_S)));
-        let registers = self.revoke_all_serials(timeout, channel.canonical, ids.clone(), clock_serial).await?;
+        self.record_removal_bounds(timeout, channel.canonical, &ids, clock_serial).await?;
+        let registers = self.remove_ids(timeout, channel.canonical, ids.clone(), clock_serial).await?;
         for alias in &channel.aliases {
             self.remove_ids(timeout, *alias, ids.clone(), Serial(0)).await?;
         }
@@ -258,30 +254,9 @@ impl RosterClient {
             return Err(AdminError::ClockMismatch);
         }
         // The gap serial of a later accepted loss must exceed every confirmed removal.
-        let max_serial = registers.values().map(|register| register.revoked_serial).max().unwrap_or_default();
+        let max_serial = registers.iter().map(|register| register.revoked_serial).max().unwrap_or_default();
         self.wait_for_serial(max_serial, MAX_REMOVAL_LEAD).await?;
-        Ok(registers)
-    }
-
-    /// Revokes the serials of `ids` up to at least `min_serial`, and their readmission serials. Returns the registers.
-    async fn revoke_all_serials(
-        &self,
-        timeout: Duration,
-        channel: StreamId,
-        mut ids: Vec<SubscriberId>,
-        mut min_serial: Serial,
-    ) -> Result<BTreeMap<SubscriberId, Register>, AdminError> {
-        let mut registers = BTreeMap::new();
-        while !ids.is_empty() {
-            self.record_removal_bounds(timeout, channel, &ids, min_serial).await?;
-            let written = self.remove_ids(timeout, channel, ids.clone(), min_serial).await?;
-            let entries: Vec<_> = ids.into_iter().zip(written).collect();
-            registers.extend(entries.iter().copied());
-            let missed = self.find_higher_serials(timeout, channel, entries).await?;
-            min_serial = missed.iter().map(|(.., serial)| *serial).max().unwrap_or_default();
-            ids = missed.into_iter().map(|(id, ..)| id).collect();
-        }
-        Ok(registers)
+        Ok(ids.into_iter().zip(registers).collect())
     }
 
     async fn remove_ids(
@@ -418,10 +393,6 @@ impl RosterClient {
         let states = self.read_states(timeout, channel, &ids).await?;
         let mut subscribers: Vec<_> =
             candidates.into_iter().zip(states).filter(|(_, state)| state.may_hold_ticket()).collect();
-        let missed_ids = self.list_missed_holders(timeout, channel.canonical).await?;
-        subscribers.extend(missed_ids.into_iter().map(|id| (id, SubscriberState::Unknown)));
-        subscribers.sort();
-        subscribers.dedup_by_key(|(id, _)| *id);
         // A canonical ID stands for its recorded aliases, which its removal covers.
         let recorded = self.read_aliases(timeout, channel.canonical).await?;
         let aliases: BTreeSet<_> = subscribers.iter().flat_map(|(id, _)| recorded.get_aliases(id)).collect();

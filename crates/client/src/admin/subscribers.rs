@@ -10,8 +10,7 @@ use super::tickets::{Batch, TicketRequest};
 use super::{Admin, AdminError, Holders, Register, Subscriber, SubscriberState};
 
 /// The result of [`Admin::create_tickets`]. After [`Admin::restore_registers`] with `gap_serial` and `registers`, a
-/// removal voids the tickets, whatever the roster has lost. For a readmitted subscriber, the remover's clock or the
-/// roster's must also have reached the time of the readmission.
+/// removal voids the tickets, whatever the roster has lost.
 pub struct IssuedTickets {
     /// The ticket of each subscriber, or `None` for one who needs a readmission.
     pub tickets: Vec<Option<TicketFile>>,
@@ -95,7 +94,7 @@ impl Admin {
         let mut states = self.roster.read_states(self.timeout, &self.resolve_channel(channel), &subscribers).await?;
         let ids = subscribers.iter().map(|subscriber| subscriber.canonical).collect();
         for (state, register) in states.iter_mut().zip(self.read_subscriber_registers(channel, ids).await?) {
-            if register.state == SubscriberState::Removing && *state != SubscriberState::Absent {
+            if register.state == SubscriberState::Removing && *state == SubscriberState::Active {
                 *state = SubscriberState::Unknown;
             }
         }
@@ -195,16 +194,11 @@ impl Admin {
         if is_readmission {
             self.lift_suspensions(channel, &issued).await?;
         }
-        let readmission_serials =
-            self.roster.reserve_readmission_serials(self.timeout, channel, &issued, &readmitted_ids).await?;
         let min_serial = self.roster.reserve_min_serial(self.timeout, channel, &issued, &readmitted_ids).await?;
         // First tickets are recorded too, because a concurrent issue may also have read `Absent`.
         self.roster.record_renewals(self.timeout, channel, self.get_signing_key(), &issued, expiry, false).await?;
         let requests = subscribers.iter().zip(ids).zip(issuances).map(|((subscriber, id), issuance)| {
-            let serial = issuance
-                .serial?
-                .max(min_serial)
-                .max(readmission_serials.get(&id.canonical).copied().unwrap_or_default());
+            let serial = issuance.serial?.max(min_serial);
             Some(TicketRequest { id: id.canonical, serial, public_key: subscriber.public_key })
         });
         let batch = Batch {

@@ -17,20 +17,17 @@ use super::{Admin, AdminError, Register, RequestError, RosterRefusal, Subscriber
 const REMOVAL_BOUNDS: &str = "blindrelay removal bounds";
 
 impl Admin {
-    /// Like [`read_registers`](Self::read_registers), but a removal that has stored only its bound, or that misses a
-    /// readmitted ticket, shows as [`SubscriberState::Removing`].
+    /// Like [`read_registers`](Self::read_registers), but a removal that has stored only its bound shows as
+    /// [`SubscriberState::Removing`], as it does to an issue.
     pub async fn read_subscriber_registers(
         &self,
         channel: StreamId,
         ids: Vec<SubscriberId>,
     ) -> Result<Vec<Register>, AdminError> {
         let bounds = self.read_registers(get_table_id(REMOVAL_BOUNDS, &[&channel.0]), ids.clone()).await?;
-        let mut registers = self.read_registers(channel, ids.clone()).await?;
-        let entries = ids.iter().copied().zip(registers.iter().copied());
-        let removed = entries.filter(|(_, register)| register.state == SubscriberState::Removed).collect();
-        let missed_serials = self.roster.read_unrevoked_serials(self.timeout, channel, removed).await?;
-        for ((register, bound), id) in registers.iter_mut().zip(bounds).zip(ids) {
-            if bound.revoked_serial > register.revoked_serial || missed_serials.contains_key(&id) {
+        let mut registers = self.read_registers(channel, ids).await?;
+        for (register, bound) in registers.iter_mut().zip(bounds) {
+            if bound.revoked_serial > register.revoked_serial {
                 register.state = SubscriberState::Removing;
             }
         }
@@ -76,19 +73,9 @@ impl RosterClient {
         let bounds = ids.into_iter().zip(bounds).map(|(id, bound)| (id, bound.revoked_serial));
         let bounds: Vec<_> = bounds.filter(|(_, bound)| shared_bound.max(*bound) > Serial(0)).collect();
         let registers = self.read_registers(timeout, channel, bounds.iter().map(|(id, _)| *id).collect()).await?;
-        let has_removal =
-            |register: Register| matches!(register.state, SubscriberState::Removed | SubscriberState::Removing);
-        let mut removals = Vec::new();
-        for (&(id, bound), &register) in bounds.iter().zip(&registers) {
-            if is_readmission && (has_removal(register) || bound > register.revoked_serial) {
-                removals.push((id, register));
-            }
-        }
-        let missed_serials = self.read_unrevoked_serials(timeout, channel, removals).await?;
         let mut entries = Vec::new();
-        for ((id, bound), register) in bounds.into_iter().zip(registers) {
-            let mut bound = bound.max(missed_serials.get(&id).copied().unwrap_or_default());
-            if has_removal(register) {
+        for ((id, mut bound), register) in bounds.into_iter().zip(registers) {
+            if matches!(register.state, SubscriberState::Removed | SubscriberState::Removing) {
                 bound = bound.max(shared_bound);
             }
             if bound > register.revoked_serial {

@@ -114,39 +114,12 @@ async fn no_ticket_is_issued_within_the_bound_of_an_interrupted_removal() {
     let entries = vec![(tickets[0].ticket.get_unverified().subscriber, bound)];
     admin.restore_registers(table, Serial(0), entries).await.unwrap();
     let ids = vec![tickets[0].ticket.get_unverified().subscriber];
-    assert_eq!(
-        admin.read_subscriber_registers(channel, ids.clone()).await.unwrap()[0].state,
-        SubscriberState::Removing
-    );
+    assert_eq!(admin.read_subscriber_registers(channel, ids).await.unwrap()[0].state, SubscriberState::Removing);
     assert_eq!(admin.read_states(channel, &subscribers).await.unwrap(), [SubscriberState::Unknown]);
 
     assert!(admin.issue_or_skip(channel, &subscribers, get_expiry()).await.unwrap()[0].is_none());
-    let serial = readmit_subscriber(&admin, channel).await;
-    assert!(serial > bound.revoked_serial);
-    assert_eq!(readmit_subscriber(&admin, channel).await, serial);
-    assert_eq!(admin.read_registers(channel, ids).await.unwrap(), [bound]);
-}
-
-/// Readmits `ada@example.org`, and returns the serial of the ticket.
-async fn readmit_subscriber(admin: &Admin, channel: StreamId) -> Serial {
-    let tickets = admin.readmit_subscribers(channel, &create_subscribers(["ada@example.org"]), get_expiry()).await;
-    tickets.unwrap()[0].ticket.get_unverified().serial
-}
-
-#[tokio::test]
-async fn subscriber_stays_a_holder_when_a_removal_from_before_the_readmission_returns() {
-    let cluster = Cluster::start();
-    let admin = start_admin(&cluster, Role::Administrator);
-    let (channel, names) = (admin.get_channel("news"), ["ada@example.org"]);
-    let id = admin.list_pseudonyms(names[0]).unwrap()[0];
-    let restore_removal =
-        |serial| admin.restore_registers(channel, Serial(0), vec![(id, Register::removed(Serial(serial)))]);
-    restore_removal(1_000).await.unwrap();
-    let serial = readmit_subscriber(&admin, channel).await;
-    restore_removal(2_000).await.unwrap();
-    assert!(serial > Serial(2_000));
-    assert_eq!(admin.list_holders(channel).await.unwrap().subscribers, [(id, SubscriberState::Unknown)]);
-    assert_eq!(admin.read_states(channel, &names).await.unwrap(), [SubscriberState::Unknown]);
-    assert!(admin.remove_pseudonyms(channel, &[id]).await.unwrap()[&id].revoked_serial >= serial);
-    assert_eq!(admin.list_holders(channel).await.unwrap().subscribers, []);
+    for _ in 0..2 {
+        let tickets = admin.readmit_subscribers(channel, &subscribers, get_expiry()).await.unwrap();
+        assert_eq!(tickets[0].ticket.get_unverified().serial, Serial(1_001));
+    }
 }

@@ -14,16 +14,9 @@ use crate::admin::{Admin, AdminError, Register, SubscriberState};
 use crate::store::{SubscriberEntry, SubscriberList};
 
 /// Returns the serial of a ticket of `entry` that took a gap serial, unless it may be a readmission since the latest loss.
-fn find_gap_issue(
-    entry: Option<&SubscriberEntry>,
-    listed: Register,
-    stored_gap_serial: Serial,
-    max_gap_serial: Serial,
-) -> Option<Serial> {
+fn find_gap_issue(entry: Option<&SubscriberEntry>, listed: Register, stored_gap_serial: Serial) -> Option<Serial> {
     let serial = entry.filter(|entry| !entry.is_removed)?.tickets.iter().map(|ticket| ticket.serial).max()?;
-    // Only a readmission takes a serial above every gap serial from the Unix time.
-    let may_be_readmission =
-        listed.revoked_serial > Serial(0) && (serial == stored_gap_serial || serial > max_gap_serial);
+    let may_be_readmission = listed.revoked_serial > Serial(0) && serial == stored_gap_serial;
     (serial > listed.get_next_serial() && !may_be_readmission).then_some(serial)
 }
 
@@ -66,7 +59,7 @@ impl Comparison {
             if !record.has_removal_serial && entry.is_some_and(|entry| entry.is_removed) {
                 apply_migrated_removal(&mut record, list, stored, gap_serial);
             }
-            if let Some(serial) = find_gap_issue(entry, list.get_register(&record.id), stored_gap_serial, gap_serial) {
+            if let Some(serial) = find_gap_issue(entry, list.get_register(&record.id), stored_gap_serial) {
                 gap_issues.push((record.id, serial));
                 // Another directory has restored a removal, and the roster may have lost this ticket's gap issue.
                 if record.standing.requires_readmission()

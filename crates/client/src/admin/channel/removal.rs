@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use blindrelay_proto::{Serial, SubscriberId};
+use blindrelay_proto::SubscriberId;
 
 use super::error::Outcome::RemovalUnconfirmed;
 use super::error::{ChannelError, Result, WithOutcome};
@@ -133,15 +133,8 @@ pub(super) async fn remove_names<'a>(
     // The removal then exceeds every serial that the list has seen, whatever the roster has lost. The state makes an
     // interruption after this step visible.
     let channel = list.get_channel();
-    let get_max_serial = |name| list.find_entry(name)?.tickets.iter().map(|ticket| ticket.serial).max();
-    let once_removed = removals.names.iter().filter(|(_, id)| list.registers.contains_key(id));
-    let max_serials: BTreeMap<_, _> =
-        once_removed.filter_map(|(name, id)| Some((*id, get_max_serial(name)?))).collect();
-    let announce_removal = |id: &SubscriberId| {
-        let previous_serial = max_serials.get(id).map_or(Serial(0), |serial| Serial(serial.0.saturating_sub(1)));
-        let revoked_serial = list.registers.get(id)?.revoked_serial.max(previous_serial);
-        Some((*id, Register { revoked_serial, state: SubscriberState::Removing }))
-    };
+    let announce_removal =
+        |id: &SubscriberId| Some((*id, Register { state: SubscriberState::Removing, ..*list.registers.get(id)? }));
     let listed_registers = ids.iter().filter_map(announce_removal).collect();
     admin.restore_registers(channel, list.gap_serial, listed_registers).await.with_outcome(RemovalUnconfirmed)?;
     let report_progress = observer.start_phase(Phase::Removal, ids.len());
