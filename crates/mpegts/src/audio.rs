@@ -19,6 +19,8 @@ const MAX_OPUS_PACKET_LENGTH: usize = 1 << 16;
 /// The bitrates of AC-3 in kbit/s.
 const AC3_BITRATES: [u64; 19] =
     [32, 40, 48, 56, 64, 80, 96, 112, 128, 160, 192, 224, 256, 320, 384, 448, 512, 576, 640];
+/// A padded frame of layer 3 at 640 kbit/s and 8 kHz.
+const MAX_FREE_FORMAT_LENGTH: usize = 5761;
 /// In kbit/s, from bitrate index 1 on: layers 1, 2 and 3 of MPEG-1, then layer 1 and the other layers of MPEG-2.
 const MPEG_BITRATES: [[u64; 14]; 5] = [
     [32, 64, 96, 128, 160, 192, 224, 256, 288, 320, 352, 384, 416, 448],
@@ -38,6 +40,8 @@ pub struct FrameHeader {
     pub duration_us: Option<u64>,
     /// Whether the frame has further channels for the time of the previous one.
     pub is_substream: bool,
+    /// Whether the header states no bitrate. `length` is then only the frame's padding.
+    pub is_free_format: bool,
 }
 
 impl FrameHeader {
@@ -93,7 +97,7 @@ fn read_latm_header(header: &HeaderBytes) -> Option<FrameHeader> {
     })
 }
 
-/// Reads the header of ISO/IEC 11172-3 and 13818-3. The free format, which states no bitrate, counts as malformed.
+/// Reads the header of ISO/IEC 11172-3 and 13818-3.
 fn read_mpeg_header(header: &HeaderBytes) -> Option<FrameHeader> {
     let (version, layer) = (header[1] >> 3 & 3, usize::from(4 - (header[1] >> 1 & 3)));
     if header[0] != 0xff || header[1] & 0xe0 != 0xe0 || version == 1 || layer == 4 {
@@ -101,7 +105,7 @@ fn read_mpeg_header(header: &HeaderBytes) -> Option<FrameHeader> {
     }
     let is_mpeg1 = version == 3;
     let bitrates = MPEG_BITRATES[if is_mpeg1 { layer - 1 } else { 2 + layer.min(2) }];
-    let bitrate = 1000 * bitrates.get(usize::from(header[2] >> 4).checked_sub(1)?)?;
+    let bitrate = 1000 * usize::from(header[2] >> 4).checked_sub(1).map_or(Some(&0), |index| bitrates.get(index))?;
     let sample_rate = [44_100, 48_000, 32_000].get(usize::from(header[2] >> 2 & 3))? >> (3 - version).min(2);
     let (sample_count, slot_length) = match layer {
         1 => (384, 4),
@@ -109,7 +113,16 @@ fn read_mpeg_header(header: &HeaderBytes) -> Option<FrameHeader> {
         _ => (1152, 1),
     };
     let slot_count = sample_count / 8 / slot_length * bitrate / sample_rate + u64::from(header[2] >> 1 & 1);
-    Some(FrameHeader::new((slot_count * slot_length) as usize, sample_count, sample_rate))
+    let header = FrameHeader::new((slot_count * slot_length) as usize, sample_count, sample_rate);
+    Some(FrameHeader { is_free_format: bitrate == 0, ..header })
+}
+
+/// Returns the length of the free-format frame at the start of `bytes`, which is the distance to the next such header.
+pub fn measure_free_format_frame(bytes: &[u8]) -> Result<usize, FrameError> {
+    let is_header = |next: &[u8]| next[..2] == bytes[..2] && (next[2] ^ bytes[2]) & 0xfc == 0;
+    let distance = bytes.windows(3).take(MAX_FREE_FORMAT_LENGTH + 1).skip(ADTS_HEADER_LENGTH).position(is_header);
+    let error = if bytes.len() < MAX_FREE_FORMAT_LENGTH + 3 { FrameError::Incomplete } else { FrameError::Malformed };
+    distance.map(|distance| ADTS_HEADER_LENGTH + distance).ok_or(error)
 }
 
 /// Reads the synchronization frame of ATSC A/52, whose `bsid` distinguishes AC-3 from E-AC-3.
@@ -165,7 +178,7 @@ fn read_opus_header(bytes: &[u8]) -> Result<FrameHeader, FrameError> {
     }
     let table = bytes.get(payload_index..payload_index + payload_length.min(2)).ok_or(FrameError::Incomplete)?;
     let duration_us = Some(read_opus_duration_us(table).ok_or(FrameError::Malformed)?);
-    Ok(FrameHeader { length: payload_index + payload_length, payload_index, duration_us, is_substream: false })
+    Ok(FrameHeader { length: payload_index + payload_length, payload_index, duration_us, ..FrameHeader::default() })
 }
 
 /// Reads the table-of-contents byte of RFC 6716, section 3.1.

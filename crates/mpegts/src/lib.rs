@@ -12,6 +12,7 @@ mod detector;
 mod multiplexer;
 mod order_count;
 mod references;
+mod start_code;
 mod unit;
 mod video;
 

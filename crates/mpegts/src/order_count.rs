@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use crate::video::iter_nal_ranges;
+use crate::start_code::iter_nal_ranges;
 
 pub const SLICE_TYPE: u8 = 1;
 const PARTITION_A_TYPE: u8 = 2;
@@ -281,7 +281,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::video::START_CODE;
+    use crate::start_code::START_CODE;
 
     proptest! {
         #[test]

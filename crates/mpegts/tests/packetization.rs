@@ -10,13 +10,21 @@ const RANDOM_ACCESS_FLAG: u8 = 0x40;
 
 /// Returns the transport packets of a PES packet for each pair of a presentation time and a payload.
 fn packetize(is_video: bool, parts: impl IntoIterator<Item = (u64, Vec<u8>)>) -> Vec<Vec<u8>> {
+    packetize_program(PROGRAM, is_video, parts)
+}
+
+fn packetize_program(
+    program: Program,
+    is_video: bool,
+    parts: impl IntoIterator<Item = (u64, Vec<u8>)>,
+) -> Vec<Vec<u8>> {
     let mut multiplexer = Multiplexer::default();
     let write_part = |(presentation_time_us, payload): (u64, Vec<u8>)| {
         let unit = AccessUnit {
             rendition: is_video.into(),
             is_keyframe: is_video,
             presentation_time_us,
-            parameters: CodecParameters { program: PROGRAM, picture: is_video.then(Picture::default) },
+            parameters: CodecParameters { program, picture: is_video.then(Picture::default) },
             payload: payload.into(),
         };
         let mut stream = Vec::new();
@@ -121,6 +129,21 @@ fn aac_frame_may_span_several_pes_packets() {
         assert!(stats.damage_count > 0 && payloads.ends_with(&frames[7..]));
         assert!(payloads.iter().all(|payload| frames.contains(payload)));
     }
+}
+
+#[test]
+fn free_format_mp3_has_the_length_between_its_headers() {
+    let create_frame = |index: u8| {
+        let padding = index % 2;
+        [vec![0xff, 0xfb, 0x04 | padding << 1, 0], vec![index; 1196 + usize::from(padding)]].concat()
+    };
+    let frames = Vec::from_iter((1..=9).map(create_frame));
+    let program = Program { audio: Some(AudioCodec::Mpeg1), ..PROGRAM };
+    let parts = (0..).step_by(72_000).zip(frames.chunks(3).map(<[_]>::concat));
+    let (units, stats) = demultiplex(&packetize_program(program, false, parts).concat());
+    assert_eq!(list_payloads(&units), frames);
+    assert_eq!(stats.damage_count, 0);
+    assert!(units.windows(2).all(|pair| pair[1].presentation_time_us - pair[0].presentation_time_us == 24_000));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use super::Output;
 use super::buffer::{StreamBuffer, UnitHeader};
-use crate::audio::{FrameError, FrameHeader, read_frame_header};
+use crate::audio::{FrameError, FrameHeader, measure_free_format_frame, read_frame_header};
 use crate::{AccessUnit, AudioCodec, CodecParameters, Program, convert_to_microseconds};
 
 pub struct AudioStream {
@@ -14,6 +14,8 @@ pub struct AudioStream {
     /// The presentation time and the duration of the previous frame.
     previous_time_us: Option<u64>,
     duration_us: u64,
+    /// The unpadded length of free-format frames, which is constant, once it has been measured.
+    free_format_length: Option<usize>,
 }
 
 impl AudioStream {
@@ -25,6 +27,7 @@ impl AudioStream {
             is_searching: false,
             previous_time_us: None,
             duration_us: 0,
+            free_format_length: None,
         }
     }
 
@@ -39,6 +42,7 @@ impl AudioStream {
             let result = self.read_frame(index);
             if matches!(result, Err(FrameError::Malformed)) {
                 output.stats.damage_count += u64::from(!std::mem::replace(&mut self.is_searching, true));
+                self.free_format_length = None;
                 index += 1;
                 continue;
             }
@@ -54,9 +58,15 @@ impl AudioStream {
     }
 
     /// Returns the header of the complete frame at `index`.
-    fn read_frame(&self, index: usize) -> Result<FrameHeader, FrameError> {
+    fn read_frame(&mut self, index: usize) -> Result<FrameHeader, FrameError> {
         let bytes = &self.buffer.as_bytes()[index..];
-        let header = read_frame_header(self.codec, bytes)?;
+        let mut header = read_frame_header(self.codec, bytes)?;
+        if header.is_free_format {
+            let length =
+                self.free_format_length.map_or_else(|| Ok(measure_free_format_frame(bytes)? - header.length), Ok)?;
+            self.free_format_length = Some(length);
+            header.length += length;
+        }
         let remainder = bytes.get(header.length..).ok_or(FrameError::Incomplete)?;
         if self.is_searching && !self.buffer.is_packet_start(index) {
             read_frame_header(self.codec, remainder)?;

@@ -3,7 +3,8 @@
 use super::buffer::{StreamBuffer, UnitHeader};
 use super::pes::EndHint;
 use crate::VideoCodec;
-use crate::video::{Role, START_CODE, classify_start_code, find_start_code, get_unit_start};
+use crate::start_code::{START_CODE, find_start_code};
+use crate::video::{Role, classify_start_code, get_unit_start};
 
 /// Stuffing ends a picture in a PES packet of unknown length once this many hints were right.
 const MIN_CONFIRMED_HINT_COUNT: u32 = 30;

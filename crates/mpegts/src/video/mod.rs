@@ -4,20 +4,13 @@ mod mpeg;
 mod nal;
 mod parameter_sets;
 
-use std::ops::Range;
-use std::sync::LazyLock;
-
-use memchr::memmem::Finder;
-
 use self::mpeg::MpegParser;
 use self::nal::NalParser;
 use crate::VideoCodec;
+use crate::start_code::{START_CODE, iter_start_codes};
 
-pub const START_CODE: [u8; 3] = [0, 0, 1];
 /// The most bytes of parameter sets, or of a sequence header, that a stream keeps for its keyframes.
 const MAX_PARAMETER_SETS_LENGTH: usize = 12_288;
-
-static START_CODE_FINDER: LazyLock<Finder<'static>> = LazyLock::new(|| Finder::new(&START_CODE));
 
 /// What a start code means for the boundaries of pictures.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -67,23 +60,6 @@ pub fn classify_start_code(codec: VideoCodec, header: &[u8]) -> Option<Role> {
             _ => Role::Suffix,
         },
     })
-}
-
-pub fn find_start_code(bytes: &[u8]) -> Option<usize> {
-    START_CODE_FINDER.find(bytes)
-}
-
-/// Iterates over the index of each start code in `bytes`, with the bytes after it.
-pub fn iter_start_codes(bytes: &[u8]) -> impl Iterator<Item = (usize, &[u8])> {
-    START_CODE_FINDER.find_iter(bytes).map(|index| (index, &bytes[index + START_CODE.len()..]))
-}
-
-/// Iterates over the range of each NAL unit of `picture`, without its start code and the zeros that follow it.
-pub fn iter_nal_ranges(picture: &[u8]) -> impl Iterator<Item = Range<usize>> {
-    let mut indices = START_CODE_FINDER.find_iter(picture).peekable();
-    let ranges =
-        std::iter::from_fn(move || Some(indices.next()? + START_CODE.len()..*indices.peek().unwrap_or(&picture.len())));
-    ranges.filter_map(|range| Some(range.start..range.start + picture[range].iter().rposition(|byte| *byte != 0)? + 1))
 }
 
 /// Returns where the unit with the start code at `code_index` begins. That of a NAL unit may have a further zero.

@@ -1,7 +1,8 @@
 //! The picture headers of MPEG-1, MPEG-2 and MPEG-4 part 2.
 
-use super::{Access, MAX_PARAMETER_SETS_LENGTH, PictureInfo, PictureOrder, iter_start_codes};
+use super::{Access, MAX_PARAMETER_SETS_LENGTH, PictureInfo, PictureOrder};
 use crate::VideoCodec;
+use crate::start_code::iter_start_codes;
 
 /// The frame intervals of MPEG-1 and MPEG-2 in ticks of 90 kHz, by `frame_rate_code`.
 const INTERVAL_TICKS: [i64; 9] = [0, 3754, 3750, 3600, 3003, 3000, 1800, 1502, 1500];

@@ -7,8 +7,9 @@ use h264_reader::nal::sps::SeqParameterSet;
 use h264_reader::rbsp::{self, ByteReader};
 
 use super::parameter_sets::{ParameterSet, ParameterSets, SetKind, read_h265_sequence_id};
-use super::{Access, PictureInfo, PictureOrder, Role, START_CODE, classify_start_code, iter_nal_ranges};
+use super::{Access, PictureInfo, PictureOrder, Role, classify_start_code};
 use crate::order_count::{BitReader, IDR_SLICE_TYPE, SequenceSet, read_slice_start, unescape_slice_header};
+use crate::start_code::{START_CODE, iter_nal_ranges};
 use crate::{TICKS_PER_SECOND, VideoCodec};
 
 const SET_KINDS: [SetKind; 3] = [SetKind::Video, SetKind::Sequence, SetKind::Picture];
