@@ -4,6 +4,8 @@
 //! limits, the merged hashes are a uniform sample of the viewers with all of their links. Its share of repeated hashes
 //! corrects the sum of the links. See `journal/bug-status-counts-trials.md`.
 
+use std::collections::BTreeSet;
+
 use blindrelay_proto::id::{hash_parts, truncate};
 use blindrelay_proto::{Entropy, UnixTime};
 use serde::{Deserialize, Serialize};
@@ -65,15 +67,18 @@ impl ViewerSample {
         self.hashes.extend(&other.hashes);
     }
 
-    /// Returns the number of distinct viewers. It is exact if no worker has more than 256 links, or no viewer has several.
-    pub fn count_viewers(&self) -> u64 {
-        let mut hashes =
-            Vec::from_iter(self.hashes.iter().filter(|hash| self.limit.is_none_or(|limit| **hash < limit)));
-        let sampled_count = hashes.len();
-        hashes.sort_unstable();
-        hashes.dedup();
-        let repeated_share = (sampled_count - hashes.len()) as f64 / sampled_count.max(1) as f64;
-        self.link_count.saturating_sub((self.hashed_count as f64 * repeated_share).round() as u64)
+    /// Returns the number of distinct viewers in the `samples` of several relays. It is exact if no worker has more than
+    /// 256 links, or no viewer has several. Each sample is corrected by its own hashes, so a false one hides no other's viewers.
+    pub fn count_viewers(samples: &[&Self]) -> u64 {
+        let limit = samples.iter().filter_map(|sample| sample.limit).min();
+        let mut known_hashes = BTreeSet::new();
+        let count_sample = |sample: &&Self| {
+            let hashes = Vec::from_iter(sample.hashes.iter().filter(|hash| limit.is_none_or(|limit| **hash < limit)));
+            let repeated_count = hashes.iter().filter(|hash| !known_hashes.insert(***hash)).count();
+            let repeated_share = repeated_count as f64 / hashes.len().max(1) as f64;
+            sample.link_count.saturating_sub((sample.hashed_count as f64 * repeated_share).round() as u64)
+        };
+        samples.iter().map(count_sample).fold(0, u64::saturating_add)
     }
 }
 
@@ -93,13 +98,24 @@ mod tests {
                 workers[entropy.generate_u64() as usize % worker_count].push(Some(viewer_id));
             }
         }
-        let mut total = ViewerSample::default();
-        for viewer_ids in workers {
+        let mut relays = vec![ViewerSample::default(); worker_count / 4];
+        for (index, viewer_ids) in workers.into_iter().enumerate() {
             let sample = ViewerSample::new(WALL, WALL, viewer_ids.into_iter());
             assert!(blindrelay_proto::codec::encode(&sample).len() < 2000);
-            total.merge(&sample);
+            relays[index / 4].merge(&sample);
         }
-        total.count_viewers()
+        ViewerSample::count_viewers(&Vec::from_iter(&relays))
+    }
+
+    #[test]
+    fn false_sample_hides_no_viewer_of_another_relay() {
+        let honest = ViewerSample::new(WALL, WALL, (0..100).map(|index| Some(ViewerId([index; 16]))));
+        for hashed_count in [256, u64::MAX] {
+            let forged = ViewerSample { link_count: 256, hashed_count, limit: Some(1), hashes: vec![0; 256] };
+            for samples in [[&honest, &forged], [&forged, &honest]] {
+                assert!(ViewerSample::count_viewers(&samples) >= 100, "hashed_count = {hashed_count}");
+            }
+        }
     }
 
     #[test]
@@ -124,7 +140,7 @@ mod tests {
         for sample_time in [WALL, later] {
             let second = ViewerSample::new(later, sample_time, viewer_ids());
             assert!(!second.hashes.contains(&first.hashes[0]));
-            assert_eq!(second.count_viewers(), 1);
+            assert_eq!(ViewerSample::count_viewers(&[&second]), 1);
         }
     }
 }

@@ -47,9 +47,7 @@ impl RelayReport {
     ///
     /// While viewers change relays, and a worker has more than 256 of them, it is an estimate from a sample.
     pub fn count_viewers(reports: &[Self]) -> u64 {
-        let mut viewers = ViewerSample::default();
-        reports.iter().for_each(|report| viewers.merge(&report.viewers));
-        viewers.count_viewers()
+        ViewerSample::count_viewers(&Vec::from_iter(reports.iter().map(|report| &report.viewers)))
     }
 }
 

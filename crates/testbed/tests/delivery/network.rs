@@ -157,9 +157,9 @@ impl Network {
     /// Returns the channel's viewer count as `status` merges it.
     pub fn count_viewers(&self) -> u64 {
         let (now, channel) = (self.now, self.deployment.get_channel(0));
-        let mut viewers = ViewerSample::default();
-        self.relays.iter().for_each(|relay| viewers.merge(&relay.node().sample_viewers(now.wall, channel, now.wall)));
-        viewers.count_viewers()
+        let samples =
+            Vec::from_iter(self.relays.iter().map(|relay| relay.node().sample_viewers(now.wall, channel, now.wall)));
+        ViewerSample::count_viewers(&Vec::from_iter(&samples))
     }
 
     /// Returns how many distinct frames have reached a relay.
