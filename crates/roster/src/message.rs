@@ -265,6 +265,8 @@ pub struct ProbeRequest {
     pub nonce: u64,
     /// Whether the publisher has a relay and the roster's replies, so that it can serve viewers.
     pub is_ready: bool,
+    /// Whether the publisher sends test data, which other test data may replace.
+    pub is_test_data: bool,
     /// `None` until the publisher begins to register.
     pub heartbeat: Option<Heartbeat>,
     /// `None` until the publisher begins to register.
@@ -282,6 +284,8 @@ pub struct ProbeReply {
     pub incarnation: Option<Incarnation>,
     /// Whether the channel is unused, or the node has heard a ready standby and no ready publisher for 1 s.
     pub is_vacant: bool,
+    /// Whether a registered publisher of other than test data may be running, even if it cannot serve viewers.
+    pub has_media: bool,
     /// Whether the sender is registered, and a higher incarnation has reported the same.
     pub is_superseded: bool,
     /// Answers [`ProbeRequest::feed`].

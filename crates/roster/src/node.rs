@@ -455,8 +455,9 @@ impl RosterNode {
         if let Some(completed) = self.replica.get_incarnation(&get_completion_channel(channel)) {
             self.presence.record_completion(channel, completed);
         }
-        let Occupancy { is_vacant, is_superseded } = self.presence.handle_probe(now, channel, request, incarnation);
-        Some(ProbeReply { incarnation, is_vacant, is_superseded, ..reply })
+        let Occupancy { is_vacant, has_media, is_superseded } =
+            self.presence.handle_probe(now, channel, request, incarnation);
+        Some(ProbeReply { incarnation, is_vacant, has_media, is_superseded, ..reply })
     }
 
     /// Returns a reply that says nothing about publishers, or `None` unless the node is serving.
@@ -480,6 +481,7 @@ impl RosterNode {
             manifest: self.trust().manifest_id(),
             incarnation: None,
             is_vacant: false,
+            has_media: false,
             is_superseded: false,
             page: feed.and_then(|feed| self.replica.read_feed(now, &channel, feed, max_count)),
         })

@@ -26,6 +26,8 @@ struct ChannelPresence {
     registered: Option<IncarnationRank>,
     /// The latest heartbeat of a registered publisher that was not superseded.
     heartbeat: Option<(Instant, Heartbeat)>,
+    /// Whether the author of `heartbeat` sends test data.
+    is_test_data: bool,
     /// The arrival of the latest probe of a publisher that has not registered.
     unregistered_time: Option<Instant>,
     /// The time since the registered publisher was last ready, as far as the node heard another ready one during it.
@@ -53,6 +55,7 @@ impl ChannelPresence {
 /// What a probe's sender is told about the other publishers. See [`ProbeReply`](crate::message::ProbeReply).
 pub(crate) struct Occupancy {
     pub is_vacant: bool,
+    pub has_media: bool,
     pub is_superseded: bool,
 }
 
@@ -101,18 +104,19 @@ impl Presence {
         let rank = request.heartbeat.map(|heartbeat| heartbeat.incarnation);
         if let Some(heartbeat) = request.heartbeat.filter(|heartbeat| heartbeat.is_registered) {
             if rank < presence.registered {
-                return Occupancy { is_vacant: false, is_superseded: true };
+                return Occupancy { is_vacant: false, has_media: false, is_superseded: true };
             }
             // A successor exceeds only what was written, so a higher claim must supersede nobody.
             if rank <= highest {
                 presence.registered = rank;
             }
             presence.heartbeat = Some((now, heartbeat));
+            presence.is_test_data = request.is_test_data;
             if request.is_ready {
                 (presence.silence, presence.ready_time) = (Duration::ZERO, Some(now));
                 presence.has_reconnected = true;
             }
-            return Occupancy { is_vacant: false, is_superseded: false };
+            return Occupancy { is_vacant: false, has_media: false, is_superseded: false };
         }
         presence.unregistered_time = Some(now);
         let is_unused = highest.is_none() && presence.heartbeat.is_none();
@@ -137,7 +141,9 @@ impl Presence {
             .any(|(other, time)| Some(*other) != rank && now < *time + PENDING_WRITE_TIMEOUT);
         let is_vacant =
             is_unused || (is_silent && !is_contested && (has_reservation || now >= presence.reservation_expiry));
-        Occupancy { is_vacant, is_superseded: false }
+        let is_heard = presence.heartbeat.is_some_and(|(time, _)| now < time + VACANCY_TIMEOUT);
+        let has_media = !is_unused && !presence.is_test_data && (is_heard || !is_silent);
+        Occupancy { is_vacant, has_media, is_superseded: false }
     }
 
     /// Describes the registered publisher, unless it is silent and another one tries to register.

@@ -137,6 +137,16 @@ impl RosterWatcher {
         self.registration.suspend_takeover();
     }
 
+    /// States whether the publisher sends test data, which never replaces a publisher of media that a majority hears.
+    pub fn set_test_data(&mut self, is_test_data: bool) {
+        self.registration.is_test_data = is_test_data;
+    }
+
+    /// Returns whether test data waits for a publisher of media to end.
+    pub fn is_yielding(&self) -> bool {
+        self.registration.is_yielding()
+    }
+
     /// States whether a relay takes the stream. Without one, a registered publisher lets a standby take over.
     pub fn set_has_relay(&mut self, has_relay: bool) {
         self.has_relay = has_relay;
@@ -279,7 +289,8 @@ impl RosterWatcher {
             view_age: self.view.view_time().map(|time| now - time),
             input_idle: self.input_time.map(|time| now - time),
         });
-        Request::Probe(ProbeRequest { nonce: self.view.nonce(), is_ready, heartbeat, feed })
+        let is_test_data = self.registration.is_test_data;
+        Request::Probe(ProbeRequest { nonce: self.view.nonce(), is_ready, is_test_data, heartbeat, feed })
     }
 
     /// A standby has no feeds, so it queues no revocations while it waits.

@@ -20,7 +20,7 @@ use crate::failure::{FailureKind, classify_refusal, failure};
 
 /// After the end of its input, a broadcast lasts until it is this old, so that waiting viewers can finish their handshakes.
 const MIN_BROADCAST_DURATION: Duration = Duration::from_secs(3);
-/// Test data that no flag asks for waits this long for a vacant channel. A roster node reports a vacancy after 1 s, or 2.5 s
+/// Test data without `--input` waits this long for a vacant channel. A roster node reports a vacancy after 1 s, or 2.5 s
 /// after its own start.
 const VACANCY_TIMEOUT: Duration = Duration::from_millis(3500);
 
@@ -52,13 +52,13 @@ pub async fn publish_channel(context: &Context, options: PublishOptions) -> Resu
     let expiry = credential.credential().expiry;
     let metrics = options.metrics.map(|address| PublisherMetrics::start(address, expiry)).transpose()?;
     let config = PublisherConfig { signer: credential.signer, trust, audit: None };
-    let needs_vacancy = options.source.is_unspecified() && !options.standby;
-    let start = match role {
-        SenderRole::Standby => Publisher::start_standby,
-        _ if needs_vacancy => Publisher::start_when_vacant,
-        _ => Publisher::start,
-    };
-    let publisher = start(config, &options.session.get_network_options())?;
+    let network = options.session.get_network_options();
+    let publisher = match role {
+        _ if options.source.is_unnamed() => Publisher::start_test_data(config, &network, options.standby),
+        SenderRole::Standby => Publisher::start_standby(config, &network),
+        _ => Publisher::start(config, &network),
+    }?;
+    let needs_vacancy = options.source.is_unnamed() && !options.standby;
     let client = PublishClient {
         publisher,
         metrics,
@@ -87,7 +87,7 @@ impl PublishClient {
 
     fn handle_state(&self, state: PublisherState) -> Update {
         if matches!(state, PublisherState::Ended(PublisherEnd::Stopped)) && self.is_channel_occupied() {
-            let message = "another publisher is live on the channel, and test data does not replace it; to take over, \
+            let message = "another publisher is running on the channel, and test data does not replace it; to take over, \
                            name the media with --input or --input-command";
             return Update::State(State::ended(message, Some(FailureKind::InvalidInput)));
         }

@@ -41,6 +41,7 @@ impl PublisherNode {
             self.entropy.fork(),
         );
         watcher.inherit_receipts(&mut self.watcher);
+        watcher.set_test_data(self.is_test_data);
         self.watcher = watcher;
         self.select_distributors();
         self.is_registering = false;

@@ -32,10 +32,11 @@ impl Publisher {
         Self::spawn_driver(options, |now, entropy| PublisherNode::new_standby(config, now, entropy))
     }
 
-    /// Starts a publisher that is a [standby](Self::start_standby) until it first goes live, so it replaces no live one.
-    /// From then on it behaves like one from [`start`](Self::start), and ends if it is superseded.
-    pub fn start_when_vacant(config: PublisherConfig, options: &NetworkOptions) -> Result<Self, Error> {
-        Self::spawn_driver(options, |now, entropy| PublisherNode::new_when_vacant(config, now, entropy))
+    /// Like [`start`](Self::start), or with `is_standby` like [`start_standby`](Self::start_standby), for test data. It
+    /// replaces only other test data, and is a standby for as long as the roster hears any other publisher.
+    pub fn start_test_data(config: PublisherConfig, options: &NetworkOptions, is_standby: bool) -> Result<Self, Error> {
+        let create_node = if is_standby { PublisherNode::new_standby } else { PublisherNode::new };
+        Self::spawn_driver(options, |now, entropy| create_node(config, now, entropy).with_test_data())
     }
 
     fn spawn_driver(

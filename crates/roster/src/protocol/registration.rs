@@ -83,6 +83,10 @@ pub struct Registration {
     replied: SlotSet,
     /// By slot, when the node's latest reply arrived, if that reported the channel as vacant.
     vacancy_times: Vec<Option<Instant>>,
+    /// Whether the publisher sends test data, and so replaces no publisher of media.
+    pub is_test_data: bool,
+    /// The nodes whose latest reply reported no publisher of media.
+    without_media: SlotSet,
     /// By slot, the incarnation of the node's latest reply. A reply from before the own write says nothing about a
     /// concurrent one.
     reported_incarnations: Vec<Option<Incarnation>>,
@@ -118,6 +122,8 @@ impl Registration {
             highest: None,
             announced: None,
             vacancy_times: vec![None; node_count],
+            is_test_data: false,
+            without_media: SlotSet::default(),
             reply_times: vec![None; node_count],
             takeover: None,
             attempt: None,
@@ -175,6 +181,7 @@ impl Registration {
         self.replied = SlotSet::default();
         self.reported_incarnations = vec![None; node_count];
         self.vacancy_times = vec![None; node_count];
+        self.without_media = SlotSet::default();
         self.reply_times = vec![None; node_count];
         if let Some(attempt) = self.attempt.take().filter(|_| self.has_taken_over()) {
             self.start_write(attempt.start_time, attempt.incarnation, Update::Completion);
@@ -201,6 +208,7 @@ impl Registration {
         self.highest = self.highest.max(reply.incarnation);
         self.reported_incarnations[slot] = reply.incarnation;
         self.vacancy_times[slot] = reply.is_vacant.then_some(now.instant);
+        self.without_media.set(slot, !reply.has_media);
         self.update_state(now);
     }
 
@@ -227,6 +235,11 @@ impl Registration {
     /// Returns whether the owner allows the registration, and a majority answers.
     pub fn is_ready(&self, now: Instant) -> bool {
         self.takeover.is_some() && self.is_roster_reachable(now)
+    }
+
+    /// Returns whether test data waits for a majority to report that the channel has no publisher of media.
+    pub fn is_yielding(&self) -> bool {
+        self.is_test_data && !self.has_taken_over() && self.without_media.len() < get_majority(self.node_count)
     }
 
     /// Returns whether a majority has replied after `time`.
@@ -265,7 +278,8 @@ impl Registration {
             self.conflict_count += 1;
         }
         let is_immediate = self.takeover == Some(Takeover::Immediate);
-        let is_eligible = self.is_ready(now.instant) && (is_immediate || self.is_vacant(now.instant, None));
+        let is_eligible =
+            self.is_ready(now.instant) && !self.is_yielding() && (is_immediate || self.is_vacant(now.instant, None));
         if !is_eligible {
             if let Some(attempt) =
                 self.attempt.take_if(|attempt| now.instant >= attempt.eligible_time + WITHDRAWAL_TIMEOUT)

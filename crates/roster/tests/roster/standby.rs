@@ -45,6 +45,23 @@ fn standby_takes_over_1_s_after_a_majority_last_heard_the_publisher() {
 }
 
 #[test]
+fn test_data_yields_to_a_publisher_without_a_relay_until_that_is_silent() {
+    for takeover in [Takeover::Immediate, Takeover::AfterSilence] {
+        let mut cluster = Cluster::start(3);
+        cluster.start_publisher();
+        cluster.publishers[0].node_mut().watcher.set_has_relay(false);
+        let index = cluster.add_publisher();
+        cluster.publishers[index].node_mut().takeover = takeover;
+        cluster.publishers[index].node_mut().watcher.set_test_data(true);
+        cluster.run_for(5_000);
+        assert!(!has_view(&cluster, index), "{takeover:?}: test data has replaced the publisher");
+        set_outbound(&mut cluster, 0, Impairment::Blocked);
+        let delay = cluster.wait_until(|cluster| has_view(cluster, index));
+        assert!(delay < Duration::from_millis(1_300), "{takeover:?}: took {delay:?}");
+    }
+}
+
+#[test]
 fn standby_waits_through_loss_and_restarts_of_the_roster() {
     for seed in 0..10 {
         let mut cluster = Cluster::new(3, get_lossy_link(), seed);

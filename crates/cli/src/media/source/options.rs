@@ -80,9 +80,9 @@ impl SourceOptions {
         matches!(self.input, Some(MediaEndpoint::Standard))
     }
 
-    /// Returns whether the input is test data although no flag asks for that.
-    pub fn is_unspecified(&self) -> bool {
-        self.input.is_none() && self.input_command.is_none() && self.video_kbps.is_empty()
+    /// Returns whether the input is test data because no flag names one.
+    pub fn is_unnamed(&self) -> bool {
+        self.input.is_none() && self.input_command.is_none()
     }
 
     /// Returns what the user must know about the input before it is sent.
@@ -94,7 +94,8 @@ impl SourceOptions {
                  captured before the answer and writes after it; --input-command prevents that",
             );
         }
-        self.is_unspecified().then_some("without --input-command or --input, this sends test data")
+        (self.is_unnamed() && self.video_kbps.is_empty())
+            .then_some("without --input-command or --input, this sends test data")
     }
 
     /// Fails if both the media and the file at `path`, which is read to its end, are standard input.

@@ -100,14 +100,29 @@ fn waiting_viewer_gets_an_input_that_ends_before_its_handshake() {
 }
 
 #[test]
-fn publisher_without_an_input_takes_only_a_vacant_channel() {
+fn publisher_without_an_input_replaces_only_test_data() {
     let cluster = Cluster::start(1, 1);
-    let mut test_publisher = cluster.start_publisher("");
-    test_publisher.wait_for_stderr("sends test data");
+    let mut first_publisher = cluster.start_publisher("");
+    first_publisher.wait_for_stderr("sends test data");
+    let mut second_publisher = cluster.start_publisher("");
+    first_publisher.assert_exit(7);
     let mut publisher = cluster.start_publisher("--input -");
-    test_publisher.assert_exit(7);
-    let mut late_publisher = cluster.spawn_process("publish --duration 20s");
-    late_publisher.assert_exit(2);
-    late_publisher.wait_for_stderr("another publisher is live");
+    second_publisher.assert_exit(7);
+    for arguments in ["publish --duration 20s", "publish --duration 20s --video-kbps 2500"] {
+        let mut late_publisher = cluster.spawn_process(arguments);
+        late_publisher.assert_exit(2);
+        late_publisher.wait_for_stderr("another publisher is running");
+    }
     publisher.terminate();
+    cluster.start_publisher("").terminate();
+}
+
+#[test]
+#[should_panic(expected = "the file is truncated")]
+fn signal_inside_an_undeclared_pipe_of_a_file_fails_the_publisher() {
+    let cluster = Cluster::start(1, 1);
+    let mut publisher = cluster.start_publisher("--input -");
+    publisher.write_stdin(b"\0\0\0\x04one");
+    publisher.send_signal(Signal::Terminate);
+    assert_ne!(publisher.wait_for_exit(), 0, "the file is truncated");
 }
