@@ -4,8 +4,18 @@
 live ones. Each kind stayed ordered and unaltered. The likely cause is that data waits in the reliable transfer's own queue. P4 promises the
 sender's order, so this is a regression. Next: seal a data frame at once when the window allows, and let only a repeated one be overtaken.
 
-**Test data.** `publish` without `--input` starts only on a vacant channel. A publisher that is paused or has no relay counts as absent, and
-`--video-kbps` counts as a request for test data.
+**Test data.** The first fix made `publish` without `--input` a standby until it went live. A standby is meant to replace a publisher that is paused or has no relay,
+so test data still did, and `--video-kbps` bypassed the rule. Now each probe says whether its publisher sends test data, and the roster reports whether it hears
+one that does not. Test data replaces test data at once, as in 0.3.0. A publisher that the roster does not hear cannot be told from one that has ended, so that case has no fix.
+
+**An undeclared pipe.** A signal must end a live encoder's broadcast with exit code 0, and a pipe does not show whether it carries a file. Refusing undeclared pipes
+would break every documented `ffmpeg | blindrelay publish`, and judging by the backlog is the kind of guess that was deleted. So `cat FILE |` needs `--input-mode file`.
+
+**A stalled reader** gets frames that were fresh when they arrived. Expiring them in the output queue was rejected: it would lose parts of a recording for a slow disk,
+and the pipe's own buffer is just as old.
+
+**Encoders.** A process that leaves the group, as under `timeout`, is found by an inherited variable. A new session would miss `setsid`, and a subreaper would need
+a second process of this binary, since the search must also work after SIGKILL. A listener polls for the end of its call, because its events wait behind a blocked output.
 
 **A slow file.** On a distant link of 100 kbit/s with a short queue, a file gets about 28 kbit/s, and 12 frames are still pending at the test's
 limit. None is lost. The test passed when reliable data was written and failed after other changes; the cause is not traced.

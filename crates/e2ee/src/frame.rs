@@ -149,6 +149,8 @@ pub struct ReceivedFrame {
     pub position: Position,
     /// When it was sealed, in milliseconds on the sender's clock since the start of the incarnation.
     pub timestamp_ms: u64,
+    /// Whether it is one of a call's reliable frames, which count as delivered once the application has read them.
+    pub is_reliable: bool,
 }
 
 /// Why a frame was not sealed.

@@ -205,6 +205,7 @@ impl FrameOpener {
             self.last_picture = Some((counter, header.layer));
         }
         Ok(ReceivedFrame {
+            is_reliable: false,
             frame: Frame { track: header.track, is_keyframe: header.is_keyframe, payload },
             description,
             rendition: header.layer,

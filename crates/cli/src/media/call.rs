@@ -417,6 +417,11 @@ impl Client for Party {
         let _ = self.call.hang_up().await;
     }
 
+    async fn has_call_ended(&self) -> bool {
+        let Some(call) = self.connected_call.get().flatten() else { return false };
+        self.call.get_handle(call).has_ended().await
+    }
+
     async fn wait_for_delivery(&self) {
         // `get_unconfirmed_frames` reports a failure, unless the receipts still arrive during the hang-up.
         let _ = self.call.wait_for_receipts().await;

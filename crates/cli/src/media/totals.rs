@@ -4,6 +4,8 @@ use std::fmt;
 
 use serde::Serialize;
 
+use crate::failure::failure;
+
 #[derive(Clone, Default, Serialize)]
 pub struct Totals {
     /// In a broadcast, only the frames whose arrival a relay has confirmed.
@@ -36,12 +38,24 @@ pub struct Totals {
     /// Why the output last did not take a frame.
     #[serde(skip)]
     pub output_error: Option<String>,
+    /// Why the output first did not take a reliable frame.
+    #[serde(skip)]
+    pub reliable_output_error: Option<String>,
 }
 
 impl Totals {
-    pub fn record_unwritten_frames(&mut self, frame_count: u64, cause: impl ToString) {
+    pub fn record_unwritten_frames(&mut self, frame_count: u64, is_reliable: bool, cause: impl ToString) {
         self.unwritten_frame_count += frame_count;
         self.output_error = Some(cause.to_string());
+        if is_reliable {
+            self.reliable_output_error.get_or_insert_with(|| cause.to_string());
+        }
+    }
+
+    /// Fails if the output has lost a frame that its sender takes for delivered.
+    pub fn check_reliable_frames(&self) -> anyhow::Result<()> {
+        let Some(cause) = &self.reliable_output_error else { return Ok(()) };
+        Err(failure!(Unavailable, "a file or a data frame of the other party was not written whole: {cause}"))
     }
 
     /// Returns the count and the description of each kind of local loss.

@@ -304,6 +304,12 @@ impl CallHandle {
         self.run_command(CallNode::hang_up).await
     }
 
+    /// Returns whether the call has ended, even if the application has not read that event yet.
+    pub async fn has_ended(&self) -> bool {
+        let Ok(driver) = self.get_driver() else { return true };
+        driver.call(|node, _| node.get_call()).await.map_or(true, |call| call != self.call)
+    }
+
     /// See [`Call::request_keyframe`].
     pub async fn request_keyframe(&self) -> Result<(), Error> {
         self.run_command(CallNode::request_keyframe).await

@@ -86,6 +86,7 @@ impl Fixture {
             let incarnation = Incarnation { number: 1, signing_key: VerifyingKey([0; 32]) };
             let position = Position::new(incarnation, sequence.into());
             let received = ReceivedFrame {
+                is_reliable: false,
                 rendition: u8::from(frame.track == Track::Video),
                 frame,
                 description: Default::default(),

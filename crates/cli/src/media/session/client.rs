@@ -100,6 +100,11 @@ pub trait Client {
     /// Ends the current call of a listener, which goes on listening.
     async fn hang_up(&self) {}
 
+    /// Returns whether the call of the latest [`next_update`](Self::next_update) has ended, although no update has said so.
+    async fn has_call_ended(&self) -> bool {
+        false
+    }
+
     fn get_unconfirmed_frames(&self) -> UnconfirmedFrames {
         UnconfirmedFrames::default()
     }

@@ -114,13 +114,19 @@ pub async fn run_session(
         });
     }
     printer.print_summary();
-    result.and(sender.map_or(Ok(()), Sender::check_delivery)).and(client.check_end())
+    result
+        .and(sender.map_or(Ok(()), Sender::check_delivery))
+        .and(client.check_end())
+        .and(printer.totals.borrow().check_reliable_frames())
 }
 
 impl<C: Client> Session<'_, C> {
     async fn send_input(&self) -> Result<()> {
         match &self.sender {
-            Some(sender) => sender.send_input().await,
+            Some(sender) => tokio::select! {
+                result = sender.send_input() => result,
+                result = sender.monitor_recipient() => result,
+            },
             None => pending().await,
         }
     }

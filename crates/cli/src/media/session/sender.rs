@@ -16,6 +16,8 @@ use crate::media::totals::Totals;
 
 /// How often a frame that can wait is offered again while the client is paused.
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+/// How often a listener checks for the end of its call, whose event a blocked output delays.
+const MONITOR_INTERVAL: Duration = Duration::from_millis(200);
 
 pub struct Sender<'a, C> {
     client: &'a C,
@@ -95,6 +97,21 @@ impl<'a, C: Client> Sender<'a, C> {
             let mut delivery = self.delivery.borrow_mut();
             self.record_error(result.map(|discarded| delivery.unsent_data_count += discarded.data_count));
             delivery.clear_trailing_frames();
+        }
+    }
+
+    /// Stops the input of each call that has ended while the updates are not being read. It never returns.
+    pub async fn monitor_recipient(&self) -> Result<()> {
+        if self.role != SenderRole::Listener {
+            return pending().await;
+        }
+        loop {
+            tokio::time::sleep(MONITOR_INTERVAL).await;
+            let recipient = self.get_recipient();
+            if recipient.is_some() && self.client.has_call_ended().await && self.get_recipient() == recipient {
+                self.end_call();
+                self.recipient_change.notify_one();
+            }
         }
     }
 

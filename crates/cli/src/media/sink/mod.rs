@@ -59,6 +59,7 @@ pub struct Sink {
     /// Encoded frames that are not yet written, and the offset at which each ends.
     buffer: Vec<u8>,
     frame_ends: Vec<usize>,
+    has_buffered_reliable_frame: bool,
 }
 
 impl Sink {
@@ -99,12 +100,17 @@ impl Sink {
         }
         if let Some(unit) = unit {
             if self.multiplexer.write_unit(&unit, &mut self.buffer) {
+                self.has_buffered_reliable_frame |= received.is_reliable;
                 self.frame_ends.push(self.buffer.len());
             } else {
                 totals.borrow_mut().undecodable_picture_count += 1;
             }
         } else if self.format == MediaFormat::Mpegts {
-            totals.borrow_mut().record_unwritten_frames(1, "the output is MPEG-TS, and the sender's input is not");
+            totals.borrow_mut().record_unwritten_frames(
+                1,
+                received.is_reliable,
+                "the output is MPEG-TS, and the sender's input is not",
+            );
         } else if matches!(self.destination, Destination::Stdout(_)) {
             append_frame(&mut self.buffer, &received.frame);
             self.frame_ends.push(self.buffer.len());
@@ -113,7 +119,7 @@ impl Sink {
             if let Destination::Udp(output) = &mut self.destination
                 && let Err(error) = output.send_datagram(&received.frame.payload).await
             {
-                totals.borrow_mut().record_unwritten_frames(1, error);
+                totals.borrow_mut().record_unwritten_frames(1, received.is_reliable, error);
             }
         }
         if self.buffer.len() >= MAX_BUFFER_LENGTH { self.flush(totals).await } else { Ok(()) }
@@ -122,13 +128,14 @@ impl Sink {
     pub async fn flush(&mut self, totals: &RefCell<Totals>) -> io::Result<()> {
         let buffer = std::mem::take(&mut self.buffer);
         let frame_ends = std::mem::take(&mut self.frame_ends);
+        let is_reliable = std::mem::take(&mut self.has_buffered_reliable_frame);
         match &mut self.destination {
             Destination::Stdout(output) if !buffer.is_empty() => {
                 output.write_chunk(Chunk { bytes: buffer, frame_ends }, totals).await?
             }
             Destination::Udp(output) => {
                 if let Err(error) = output.send_packets(&buffer).await {
-                    totals.borrow_mut().record_unwritten_frames(frame_ends.len() as u64, error);
+                    totals.borrow_mut().record_unwritten_frames(frame_ends.len() as u64, is_reliable, error);
                     self.multiplexer = Multiplexer::default();
                 }
             }

@@ -117,15 +117,7 @@ fn publisher_whose_encoder_never_works_fails() {
     publisher.assert_exit(1);
 }
 
-/// Fails unless the process of the first run exits within 3 s, which is three times the delay of SIGKILL.
-fn assert_encoder_exits(cluster: &Cluster) {
-    std::thread::sleep(std::time::Duration::from_secs(3));
-    let status = std::fs::read_to_string(format!("/proc/{}/stat", list_process_ids(cluster, "runs")[0]));
-    assert!(status.ok().is_none_or(|status| status.contains(") Z ")), "the encoder outlived its call");
-}
-
 #[test]
-#[should_panic(expected = "the encoder outlived its call")]
 fn listener_with_a_blocked_output_stops_its_encoder_at_the_hang_up() {
     let cluster = start_cluster();
     nix::unistd::mkfifo(&cluster.get_path("output"), nix::sys::stat::Mode::S_IRWXU).unwrap();
@@ -135,28 +127,32 @@ fn listener_with_a_blocked_output_stops_its_encoder_at_the_hang_up() {
     let mut caller = cluster.spawn_process("call dial source.invite --output -");
     wait_until(|| caller.get_stdout().len() >= 1000, || listener.get_stderr());
     caller.terminate();
-    assert_encoder_exits(&cluster);
+    wait_for_end_of_processes(&cluster);
 }
 
 #[test]
-#[should_panic(expected = "the encoder outlived its call")]
 fn encoder_in_its_own_process_group_ends_with_the_call() {
-    let cluster = start_cluster();
-    let _listener = cluster.spawn_process("call listen");
-    let script = "timeout 20 sh -c 'echo $$ >> runs; exec sleep 20' | cat";
-    let mut caller = spawn_sender(&cluster, "call dial source.invite", script);
-    wait_until(|| !list_process_ids(&cluster, "runs").is_empty(), || caller.get_stderr());
-    caller.terminate();
-    assert_encoder_exits(&cluster);
+    for (signal, expected_code) in [(Signal::Terminate, 0), (Signal::Kill, -1)] {
+        let cluster = start_cluster();
+        let _listener = cluster.spawn_process("call listen");
+        let script = format!("setsid {DETACHED_CHILD} timeout 600 sh -c 'echo $$ >> runs; exec sleep 600' | cat");
+        let mut caller = spawn_sender(&cluster, "call dial source.invite", &script);
+        let is_running = || ["runs", "children"].iter().all(|name| !list_process_ids(&cluster, name).is_empty());
+        wait_until(is_running, || caller.get_stderr());
+        caller.send_signal(signal);
+        caller.assert_exit(expected_code);
+        wait_for_end_of_processes(&cluster);
+    }
 }
 
 #[test]
-#[should_panic(expected = "both parties exited with 0")]
-fn data_frame_that_the_output_refuses_fails_a_party() {
-    let cluster = start_cluster();
-    let mut listener = spawn_sender(&cluster, "call listen --input-mode file", r"printf '\0\0\0\4text'");
-    let mut caller = cluster.spawn_process("call dial source.invite --output - --output-format mpegts");
-    caller.assert_exit(0);
-    listener.terminate();
-    assert!(!caller.get_stdout().is_empty(), "the frame is lost, and both parties exited with 0");
+fn reliable_frame_that_the_output_refuses_fails_its_receiver() {
+    for track in [0, 1] {
+        let cluster = start_cluster();
+        let _listener =
+            spawn_sender(&cluster, "call listen --input-mode file", &format!(r"printf '\{track}\0\0\4text'"));
+        let mut caller = cluster.spawn_process("call dial source.invite --output - --output-format mpegts");
+        caller.assert_exit(3);
+        caller.wait_for_stderr("not written whole");
+    }
 }

@@ -93,6 +93,7 @@ pub fn decode_record(mut record: Bytes, carrier: &ReceivedFrame) -> Option<Recei
     sent.check_limits().ok()?;
     let ReceivedFrame { position, timestamp_ms, .. } = *carrier;
     Some(ReceivedFrame {
+        is_reliable: true,
         rendition: sent.get_layer(),
         frame: sent.frame,
         description: sent.description,
