@@ -21,12 +21,15 @@ pub mod gateway_message;
 mod hash;
 pub mod id;
 pub mod identity;
+mod invite_entry;
 pub mod key_update;
 pub mod manifest;
 pub mod manifest_fetch;
 mod manifest_set;
 pub mod node;
 pub mod noise;
+#[cfg(feature = "record-cipher")]
+pub mod record_cipher;
 pub mod signed;
 pub mod stream;
 pub mod text;
@@ -47,6 +50,7 @@ pub use endpoint::{Contact, Gateway, HostName, NodeEndpoint, Reachable, split_co
 pub use entropy::Entropy;
 pub use id::{InviteId, Serial, StreamId, SubscriberId};
 pub use identity::{ExchangeKey, Identity, PublicIdentity, Signature, VerifyingKey};
+pub use invite_entry::{InviteEntry, create_invite_in_zone};
 pub use key_update::{KeyCursor, KeyUpdate};
 pub use manifest::{DistributorEntry, Manifest, ManifestHash, ManifestId, RelayEntry, RosterEntry};
 pub use node::{Node, Outbox, Transmit};

@@ -27,6 +27,7 @@ pub struct RelayBudget {
     has_refused_address: bool,
     names: Vec<HostName>,
     resolves_names: bool,
+    requires_gateways: bool,
     /// Whether the party can send over IPv4 and over IPv6.
     usable_families: [bool; 2],
     /// The best-ranked IPv4 and IPv6 addresses.
@@ -57,6 +58,7 @@ impl RelayBudget {
             has_refused_address: false,
             names: Vec::new(),
             resolves_names: true,
+            requires_gateways: false,
             usable_families: [true; 2],
             family_samples: Default::default(),
             manifest_id: ManifestId::default(),
@@ -86,6 +88,11 @@ impl RelayBudget {
         self.resolves_names = false;
     }
 
+    /// Permits only relays with a gateway, for a party without UDP sockets. It applies from the next selection.
+    pub fn require_gateways(&mut self) {
+        self.requires_gateways = true;
+    }
+
     /// Determines the usable address families with `has_route`, and returns whether the relays must be selected again.
     pub fn update_address_families(&mut self, has_route: impl Fn(SocketAddr) -> bool) -> bool {
         if self.family_samples.iter().any(Vec::is_empty) {
@@ -97,10 +104,11 @@ impl RelayBudget {
 
     /// Chooses the permitted relays of `line` from the manifest of `trust`, or from `invite` without a manifest.
     pub fn select_relays(&mut self, trust: &Trust, invite: &Bootstrap, line: &StreamId, zone: Option<&str>) {
-        let ranking = trust.manifest().map_or_else(
+        let mut ranking: Vec<BootstrapRelay> = trust.manifest().map_or_else(
             || invite.relays.clone(),
             |manifest| manifest.rank_relays_from_zone(line, zone).into_iter().map(Into::into).collect(),
         );
+        ranking.retain(|relay| !self.requires_gateways || relay.list_gateways().next().is_some());
         let manifest_names = trust.manifest().into_iter().flat_map(|manifest| &manifest.bootstrap_names);
         self.names = Vec::from_iter(BTreeSet::from_iter(manifest_names.chain(&invite.names).cloned()));
         if std::mem::replace(&mut self.manifest_id, trust.manifest_id()) != self.manifest_id {

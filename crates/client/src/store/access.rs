@@ -1,9 +1,6 @@
 //! Tickets and invites as text.
 
-use blindrelay_proto::{
-    Bootstrap, Entropy, Identity, Invite, InviteId, Pass, Signer, StreamId, TicketFile, Trust, UnixTime, ViewerAccess,
-};
-use zeroize::Zeroizing;
+use blindrelay_proto::{Entropy, Invite, Signer, TicketFile, Trust, UnixTime, ViewerAccess, create_invite_in_zone};
 
 use super::{FormatError, InviteEntry, Kind, Record};
 
@@ -40,26 +37,4 @@ pub fn create_invite(
     entropy: &mut Entropy,
 ) -> (Invite, InviteEntry) {
     create_invite_in_zone(reporter, trust, None, expiry, entropy)
-}
-
-/// Like [`create_invite`], for a reporter who listens in `zone`. The source then calls through a relay of that zone.
-pub fn create_invite_in_zone(
-    reporter: &Signer,
-    trust: &Trust,
-    zone: Option<&str>,
-    expiry: UnixTime,
-    entropy: &mut Entropy,
-) -> (Invite, InviteEntry) {
-    let line = StreamId::for_line(&reporter.identity.public().signing);
-    let identity = Identity::generate(entropy);
-    let entry =
-        InviteEntry { id: InviteId(entropy.generate_array()), psk: Zeroizing::new(entropy.generate_array()), expiry };
-    let invite = Invite {
-        organization: *trust.organization(),
-        bootstrap: trust.manifest().map(|manifest| Bootstrap::for_invite(manifest, &line, zone)).unwrap_or_default(),
-        pass: reporter.sign(Pass { invite: entry.id, expiry, identity: *identity.public() }),
-        identity,
-        psk: entry.psk.clone(),
-    };
-    (invite, entry)
 }

@@ -1,7 +1,7 @@
 //! Keys and credentials, as they are stored.
 
 use blindrelay_proto::{
-    Credential, Entropy, Identity, Manifest, PublicIdentity, Role, Signer, StreamId, UnixTime, VerifyingKey, codec,
+    Credential, Entropy, Identity, Manifest, PublicIdentity, Role, Signer, StreamId, UnixTime, VerifyingKey,
 };
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -102,7 +102,7 @@ impl CredentialFile {
     pub fn derive_list_key(&self) -> ListKey {
         match &self.name_key {
             Some(name_key) => ListKey::derive(&**name_key),
-            None => ListKey::derive(&Zeroizing::new(codec::encode(&self.signer.identity))),
+            None => ListKey::for_identity(&self.signer.identity),
         }
     }
 }

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use blindrelay_proto::id::normalize_name;
-use blindrelay_proto::{Credential, InviteId, PublicIdentity, Serial, StreamId, SubscriberId, UnixTime, VerifyingKey};
+use blindrelay_proto::{
+    Credential, InviteEntry, PublicIdentity, Serial, StreamId, SubscriberId, UnixTime, VerifyingKey,
+};
 use blindrelay_roster::{Register, SubscriberState};
 use serde::{Deserialize, Serialize};
-use zeroize::Zeroizing;
 
 use super::invite_revocations::has_revocation;
 use super::{FileError, Kind, Record, load_record, resolve_link};
@@ -200,15 +201,4 @@ impl Record for InviteList {
         }
         Ok(Self { entries })
     }
-}
-
-/// What a listener needs to accept calls under one invite.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct InviteEntry {
-    /// The invite's identifier.
-    pub id: InviteId,
-    /// The pre-shared key.
-    pub psk: Zeroizing<[u8; 32]>,
-    /// The first second at which the invite is invalid.
-    pub expiry: UnixTime,
 }

@@ -26,24 +26,24 @@ mod staging;
 use std::path::Path;
 
 use blindrelay_proto::codec;
+use blindrelay_proto::record_cipher::Secret;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
 
-pub use access::{create_invite, create_invite_in_zone};
-pub use blindrelay_proto::TicketFile;
+pub use access::create_invite;
+pub use blindrelay_proto::record_cipher::ListKey;
 pub use blindrelay_proto::text::{FormatError, Kind};
-pub use envelope::{Envelope, ListKey};
+pub use blindrelay_proto::{InviteEntry, TicketFile, create_invite_in_zone};
+pub use envelope::Envelope;
 pub use file::{FileError, read_text};
 pub use invite_revocations::{InviteRevocations, InviteStatus};
 pub use keys::{CredentialFile, OrganizationKey, PrivateKey};
-pub use lists::{
-    CredentialEntry, CredentialList, InviteEntry, InviteList, ListedTicket, SubscriberEntry, SubscriberList,
-};
+pub use lists::{CredentialEntry, CredentialList, InviteList, ListedTicket, SubscriberEntry, SubscriberList};
 pub use manifest::{ManifestFile, save_applied_trust, save_trust};
 pub use staging::{DirectoryLock, StagedFile, resolve_link};
 
-use self::envelope::{Secret, encode_record};
+use self::envelope::encode_record;
 
 /// A type with a stored format.
 pub trait Record: Serialize + DeserializeOwned {
