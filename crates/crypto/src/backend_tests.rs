@@ -160,6 +160,11 @@ fn aes_gcm_siv_agrees_and_rejects_altered_input() {
             let tag = backend::AesGcmSivKey::new(&key).seal_in_place(nonce, b"data", &mut buffer);
             [&buffer[..], &tag].concat()
         });
+        assert_backends_agree!(backend => {
+            let mut packet = [&nonce[..], &sealed].concat();
+            backend::AesGcmSivKey::new(&key).seal_packets(&mut [&mut packet]);
+            packet
+        });
         let open_sealed = |associated_data: &[u8], sealed: &[u8]| {
             assert_backends_agree!(backend => {
                 let key = backend::AesGcmSivKey::new(&key);

@@ -62,6 +62,14 @@ pub fn fill_random(destination: &mut [u8]) {
     getrandom::fill(destination).expect("the operating system supplies randomness");
 }
 
+/// Returns the nonce, the plaintext and the tag of an argument of `AesGcmSivKey::seal_packets`.
+#[inline(always)]
+fn split_packet(packet: &mut [u8]) -> (&mut Nonce, &mut [u8], &mut Tag) {
+    let (nonce, remainder) = packet.split_first_chunk_mut().expect("a packet starts with a nonce");
+    let (plaintext, tag) = remainder.split_last_chunk_mut().expect("a packet has room for a tag");
+    (nonce, plaintext, tag)
+}
+
 /// Copies a library's output, which has `N` bytes.
 fn copy_array<const N: usize>(bytes: &[u8]) -> [u8; N] {
     bytes.try_into().expect("the algorithm's output has N bytes")

@@ -112,6 +112,11 @@ impl Outbox {
         &mut self.buffer[start..self.length]
     }
 
+    /// Returns the last `length` appended bytes, so that several datagrams can be sealed at once.
+    pub fn get_tail_mut(&mut self, length: usize) -> &mut [u8] {
+        &mut self.buffer[self.length - length..self.length]
+    }
+
     /// Appends a copy of `datagram`.
     pub fn push(&mut self, destination: SocketAddr, datagram: &[u8]) {
         self.append(destination, datagram.len()).copy_from_slice(datagram);

@@ -3,7 +3,10 @@
 //! The header is the nonce, and so is authenticated. A sender that is restored from a memory snapshot repeats counters.
 //! Its nonces differ by their timestamps if its clock has advanced, and otherwise its keystreams differ by the plaintexts.
 
+use std::net::SocketAddr;
+
 use blindrelay_crypto::AesGcmSivKey;
+use blindrelay_proto::Outbox;
 use blindrelay_proto::identity::derive_secret;
 use blindrelay_proto::noise::SessionSecrets;
 use zeroize::Zeroizing;
@@ -12,6 +15,8 @@ use crate::DropReason;
 use crate::features::{Features, LinkCipher};
 use crate::packet::{ConnectionId, DATA_HEADER_LENGTH, PREFIX_LENGTH, PacketType, TAG_LENGTH, encode_prefix};
 
+/// The packets that are sealed at once. They stay in the first-level cache.
+const GROUP_PACKET_COUNT: usize = 8;
 const WINDOW_WORD_COUNT: usize = 16;
 /// One word of the ring is being reused, so it does not count.
 const WINDOW_LENGTH: u32 = (WINDOW_WORD_COUNT as u32 - 1) * 64;
@@ -78,22 +83,63 @@ impl PacketSealer {
         self.next_counter > u32::MAX - (1 << 24)
     }
 
-    /// Fills `datagram` with the header, the encryption of the concatenated `parts`, and the tag.
-    pub fn seal(&mut self, timestamp: u16, parts: &[&[u8]], datagram: &mut [u8]) {
-        let counter = self.next_counter;
-        self.next_counter = counter.checked_add(1).expect("a link closes before its counter wraps");
-        let (header, remainder) =
-            datagram.split_first_chunk_mut::<DATA_HEADER_LENGTH>().expect("datagram has room for the header");
-        header[..PREFIX_LENGTH].copy_from_slice(&self.prefix);
-        header[PREFIX_LENGTH..][..2].copy_from_slice(&timestamp.wrapping_add(self.timestamp_offset).to_le_bytes());
+    /// Returns a writer that appends this key's packets to `outbox`.
+    pub fn create_writer<'a>(&'a mut self, outbox: &'a mut Outbox) -> SealingWriter<'a> {
+        SealingWriter { sealer: self, outbox, lengths: [0; GROUP_PACKET_COUNT], pending_count: 0 }
+    }
+}
+
+/// Appends packets to an outbox, and seals them in groups. It borrows the outbox until all are sealed.
+pub struct SealingWriter<'a> {
+    sealer: &'a mut PacketSealer,
+    outbox: &'a mut Outbox,
+    /// Of the `pending_count` packets at the end of the outbox that are not sealed yet.
+    lengths: [usize; GROUP_PACKET_COUNT],
+    pending_count: usize,
+}
+
+impl SealingWriter<'_> {
+    /// Appends a datagram of the header, the encryption of the concatenated `parts`, and the tag. Returns its length.
+    #[inline]
+    pub fn write_packet<const N: usize>(
+        &mut self,
+        destination: SocketAddr,
+        timestamp: u16,
+        parts: [&[u8]; N],
+    ) -> usize {
+        let sealer = &mut *self.sealer;
+        let counter = sealer.next_counter;
+        sealer.next_counter = counter.checked_add(1).expect("a link closes before its counter wraps");
+        let length = DATA_HEADER_LENGTH + parts.iter().map(|part| part.len()).sum::<usize>() + TAG_LENGTH;
+        let (header, mut remainder) = self.outbox.append(destination, length).split_at_mut(DATA_HEADER_LENGTH);
+        header[..PREFIX_LENGTH].copy_from_slice(&sealer.prefix);
+        header[PREFIX_LENGTH..][..2].copy_from_slice(&timestamp.wrapping_add(sealer.timestamp_offset).to_le_bytes());
         header[PREFIX_LENGTH + 2..].copy_from_slice(&counter.to_le_bytes());
-        let mut length = 0;
-        for part in parts {
-            remainder[length..length + part.len()].copy_from_slice(part);
-            length += part.len();
+        for part in parts.into_iter().filter(|part| !part.is_empty()) {
+            remainder.split_off_mut(..part.len()).expect("length covers all parts").copy_from_slice(part);
         }
-        let (plaintext, tag) = remainder.split_at_mut(length);
-        tag.copy_from_slice(&self.key.seal_in_place(*header, &[], plaintext));
+        self.lengths[self.pending_count] = length;
+        self.pending_count += 1;
+        if self.pending_count == GROUP_PACKET_COUNT {
+            self.seal_pending_packets();
+        }
+        length
+    }
+
+    fn seal_pending_packets(&mut self) {
+        let lengths = &self.lengths[..std::mem::take(&mut self.pending_count)];
+        let mut remainder = self.outbox.get_tail_mut(lengths.iter().sum());
+        let mut packets: [&mut [u8]; GROUP_PACKET_COUNT] = Default::default();
+        for (packet, length) in packets.iter_mut().zip(lengths) {
+            *packet = remainder.split_off_mut(..*length).expect("the tail holds all pending packets");
+        }
+        self.sealer.key.seal_packets(&mut packets[..lengths.len()]);
+    }
+}
+
+impl Drop for SealingWriter<'_> {
+    fn drop(&mut self) {
+        self.seal_pending_packets();
     }
 }
 
@@ -147,19 +193,21 @@ mod tests {
         DirectionSecret { secret: Zeroizing::new([7; 32]), cipher: LinkCipher::AesGcmSiv }
     }
 
-    fn seal_datagrams(count: usize) -> Vec<Vec<u8>> {
-        let mut sealer = PacketSealer::new(&create_secret(), ConnectionId::default());
-        let seal_datagram = |_| {
-            let mut datagram = vec![0; DATA_HEADER_LENGTH + 3 + TAG_LENGTH];
-            sealer.seal(0, &[b"a", b"bc"], &mut datagram);
-            datagram
-        };
-        (0..count).map(seal_datagram).collect()
+    /// Returns the first `count` datagrams of one copy of a sealer.
+    fn seal_datagrams(count: usize, timestamp: u16, parts: [&[u8]; 2]) -> Vec<Vec<u8>> {
+        let (mut sealer, mut outbox) =
+            (PacketSealer::new(&create_secret(), ConnectionId::default()), Outbox::default());
+        let mut writer = sealer.create_writer(&mut outbox);
+        for _ in 0..count {
+            writer.write_packet(SocketAddr::from(([127, 0, 0, 1], 1)), timestamp, parts);
+        }
+        drop(writer);
+        outbox.iter().flat_map(|transmit| transmit.datagrams()).map(<[u8]>::to_vec).collect()
     }
 
     #[test]
     fn accepts_each_counter_once_within_the_window() {
-        let datagrams = seal_datagrams(3000);
+        let datagrams = seal_datagrams(3000, 0, [b"a", b"bc"]);
         let mut opener = PacketOpener::new(&create_secret());
         let mut open =
             |index: usize| opener.open(&mut datagrams[index].clone()).map(|(.., plaintext)| plaintext.to_vec());
@@ -170,15 +218,8 @@ mod tests {
         assert_eq!(open(2000), Err(DropReason::ReplayedDatagram));
     }
 
-    /// Returns the first datagram of one copy of a sealer.
     fn seal_first_datagram(timestamp: u16, last_byte: u8) -> Vec<u8> {
-        let mut datagram = vec![0; DATA_HEADER_LENGTH + 17 + TAG_LENGTH];
-        PacketSealer::new(&create_secret(), ConnectionId::default()).seal(
-            timestamp,
-            &[&[0; 16], &[last_byte]],
-            &mut datagram,
-        );
-        datagram
+        seal_datagrams(1, timestamp, [&[0; 16], &[last_byte]]).remove(0)
     }
 
     #[test]
@@ -196,7 +237,7 @@ mod tests {
 
     #[test]
     fn altered_datagram_does_not_consume_its_counter() {
-        let datagram = seal_datagrams(1).remove(0);
+        let datagram = seal_datagrams(1, 0, [b"a", b"bc"]).remove(0);
         let mut opener = PacketOpener::new(&create_secret());
         for index in 0..datagram.len() {
             let mut altered = datagram.clone();

@@ -6,7 +6,7 @@ use aes_gcm_siv::{Aes128GcmSiv, Aes256GcmSiv};
 use aes_kw::KwAes128;
 use zeroize::Zeroizing;
 
-use crate::{Nonce, TAG_LENGTH, Tag, Unauthentic};
+use crate::{Nonce, TAG_LENGTH, Tag, Unauthentic, split_packet};
 
 enum Cipher<Aes128, Aes256> {
     Aes128(Box<Aes128>),
@@ -36,6 +36,12 @@ where
             Cipher::Aes256(cipher) => cipher.encrypt_inout_detached(&nonce.into(), associated_data, buffer.into()),
         };
         tag.expect("the buffer is below the AES-GCM length limit").into()
+    }
+
+    pub fn seal_packets(&self, packets: &mut [&mut [u8]]) {
+        for (nonce, plaintext, tag) in packets.iter_mut().map(|packet| split_packet(packet)) {
+            *tag = self.seal_in_place(*nonce, &[], plaintext);
+        }
     }
 
     pub fn seal(&self, nonce: Nonce, associated_data: &[u8], plaintext: &[u8], output: &mut [u8]) {

@@ -4,7 +4,7 @@ use blindrelay_proto::noise::SessionSecrets;
 use blindrelay_proto::{Counters, Entropy, Outbox};
 
 use super::*;
-use crate::packet::{BodyType, DATA_OVERHEAD, Preamble};
+use crate::packet::{BodyType, Preamble};
 use crate::{Batch, MediaDemand};
 
 const ADDRESS: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 1);
@@ -130,9 +130,9 @@ fn overload_evidence_of_a_silent_link_expires() {
 fn packet_with_a_body_or_signal_of_a_later_release_counts_as_received() {
     for body_type in [BodyType::Extension, BodyType::Signal] {
         let (mut client, mut server) = (create_link(true), create_link(false));
-        let body = [99, 1, 2];
-        let mut datagram = vec![0; DATA_OVERHEAD + body.len()];
-        client.sealer.seal(0, &[&Preamble::new(0, body_type).encode(), &body], &mut datagram);
+        let (preamble, mut outbox) = (Preamble::new(0, body_type).encode(), Outbox::default());
+        client.sealer.create_writer(&mut outbox).write_packet(ADDRESS, 0, [&preamble, &[99, 1, 2]]);
+        let datagram = outbox.iter().next().unwrap().contents.to_vec();
         assert!(receive_datagrams(&mut server, 50, [datagram]).is_empty());
         assert_eq!(server.last_received, START + Duration::from_millis(50));
     }

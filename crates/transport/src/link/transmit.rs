@@ -9,7 +9,7 @@ use blindrelay_proto::{Counters, Instant, Outbox, codec};
 
 use super::burst::Burst;
 use super::{BURST_ALLOWANCE, Delivery, Link, QueuedPacket};
-use crate::cipher::PacketSealer;
+use crate::cipher::SealingWriter;
 use crate::flow::{Flow, WINDOW_BLOCK_COUNT};
 use crate::packet::{
     BASE_DATAGRAM_LENGTH, BodyType, BurstHalf, DATA_OVERHEAD, Feedback, Preamble, Signal, to_timestamp,
@@ -36,8 +36,7 @@ static PADDING: [u8; MAX_DATAGRAM_LENGTH] = [0; MAX_DATAGRAM_LENGTH];
 
 /// Seals packets into the outbox.
 struct PacketWriter<'a> {
-    sealer: &'a mut PacketSealer,
-    outbox: &'a mut Outbox,
+    output: SealingWriter<'a>,
     destination: SocketAddr,
     timestamp: u16,
     sent_length: usize,
@@ -54,6 +53,7 @@ struct PacketWriter<'a> {
 }
 
 impl PacketWriter<'_> {
+    #[inline(always)]
     fn write_packet(&mut self, mut preamble: Preamble, may_carry_feedback: bool, body: [&[u8]; 2]) {
         let bare_length = DATA_OVERHEAD + body[0].len() + body[1].len();
         preamble.has_feedback = may_carry_feedback
@@ -61,9 +61,8 @@ impl PacketWriter<'_> {
             && bare_length + self.feedback.len() <= BASE_DATAGRAM_LENGTH;
         preamble.is_overloaded = self.is_overloaded;
         let feedback = if preamble.has_feedback { std::mem::take(&mut self.feedback) } else { &[] };
-        let datagram = self.outbox.append(self.destination, bare_length + feedback.len());
-        self.sealer.seal(preamble.timestamp, &[&preamble.encode(), feedback, body[0], body[1]], datagram);
-        self.sent_length += datagram.len();
+        let parts = [&preamble.encode(), feedback, body[0], body[1]];
+        self.sent_length += self.output.write_packet(self.destination, preamble.timestamp, parts);
     }
 
     fn write_body(&mut self, body_type: BodyType, body: &[u8]) {
@@ -78,6 +77,7 @@ impl PacketWriter<'_> {
         self.destination = address;
     }
 
+    #[inline(always)]
     fn write_burst_packet(&mut self, body_type: BodyType, ends_block: bool, body: [&[u8]; 2]) {
         let preamble = Preamble {
             requests_report: self.requests_report,
@@ -178,8 +178,7 @@ impl Link {
         let mut writer = PacketWriter {
             has_urgent_control,
             is_overloaded,
-            sealer: &mut self.sealer,
-            outbox,
+            output: self.sealer.create_writer(outbox),
             destination: self.address,
             timestamp: to_timestamp(now),
             sent_length: 0,
