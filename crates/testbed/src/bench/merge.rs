@@ -27,7 +27,7 @@ pub struct MergeArgs {
 }
 
 /// The format version of a [`ShardRecord`].
-pub const SHARD_RECORD_VERSION: u8 = 2;
+pub const SHARD_RECORD_VERSION: u8 = 3;
 
 /// What the records of one run have in common.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

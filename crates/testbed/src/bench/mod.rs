@@ -60,6 +60,9 @@ pub struct BenchArgs {
     /// Scale the initial audience to this many viewers
     #[arg(long, value_name = "COUNT")]
     viewers: Option<u32>,
+    /// Hold this many calls at once instead of the scenario's count
+    #[arg(long, value_name = "COUNT")]
+    calls: Option<u32>,
     /// Ignore the link profiles of [network], for a network that has loss and delay of its own
     #[arg(long)]
     no_impairment: bool,
@@ -128,8 +131,13 @@ impl BenchArgs {
     }
 
     fn create_options(&self, scenario_text: String) -> anyhow::Result<Options> {
-        let workload =
-            Workload { scenario_text, seed: self.seed, viewer_count: self.viewers, is_impaired: !self.no_impairment };
+        let workload = Workload {
+            scenario_text,
+            seed: self.seed,
+            viewer_count: self.viewers,
+            call_count: self.calls,
+            is_impaired: !self.no_impairment,
+        };
         let mut scenario = workload.parse_scenario()?;
         self.output.check_paths()?;
         OutputArgs { report: self.record.clone(), html: None, json: false }.check_paths()?;
@@ -229,4 +237,14 @@ fn fault_targets_know_that_each_host_is_a_zone() {
     let args = BenchArgs { shard: Some((0, 3)), hosts, publisher_host: true, base_port: 7400, ..BenchArgs::default() };
     let text = "name = 'zones'\nseed = 1\nduration_s = 5\ncluster = { relay_count = 6, roster_count = 1 }";
     assert_eq!(args.create_options(text.into()).unwrap().scenario.cluster.zone_count, 2);
+}
+
+#[test]
+fn calls_option_replaces_the_count_and_needs_calls() {
+    let args = BenchArgs { calls: Some(7), ..BenchArgs::default() };
+    let scenario =
+        args.create_options(include_str!("../../../../scenarios/capacity-calls.toml").into()).unwrap().scenario;
+    assert_eq!(scenario.calls.unwrap().count, 7);
+    let error = args.create_options(include_str!("../../../../scenarios/capacity.toml").into()).err().unwrap();
+    assert!(error.to_string().contains("[calls]"), "{error}");
 }

@@ -19,6 +19,7 @@ pub struct Workload {
     pub scenario_text: String,
     pub seed: Option<u64>,
     pub viewer_count: Option<u32>,
+    pub call_count: Option<u32>,
     /// Whether the profiles that `[network]` names apply.
     pub is_impaired: bool,
 }
@@ -29,6 +30,7 @@ impl Workload {
         let mut scenario = Scenario::parse(&self.scenario_text)?;
         scenario.seed = self.seed.unwrap_or(scenario.seed);
         self.viewer_count.map_or(Ok(()), |count| scenario.set_viewer_count(count))?;
+        self.call_count.map_or(Ok(()), |count| scenario.set_call_count(count))?;
         if !self.is_impaired {
             scenario.clear_base_links();
         }

@@ -357,6 +357,13 @@ impl Scenario {
         self.validate()
     }
 
+    /// Sets how many calls are held at once.
+    pub fn set_call_count(&mut self, call_count: u32) -> Result<(), ScenarioError> {
+        let calls = self.calls.as_mut().ok_or_else(|| ScenarioError::new("--calls needs a scenario with [calls]"))?;
+        calls.count = call_count;
+        self.validate()
+    }
+
     /// Makes the links of `[network]` clean. Clients keep their groups in the report, and `set_link` events still apply
     /// their profiles unless `[network]` uses the same ones.
     pub fn clear_base_links(&mut self) {
