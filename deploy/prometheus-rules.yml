@@ -32,13 +32,20 @@ groups:
         expr: blindrelay_credential_expiry_timestamp_seconds - time() < 30 * 86400
         labels: { severity: warning }
         annotations:
-          summary: "The credential of the publisher {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+          summary: "The credential of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+      - alert: BlindrelayAudienceTooLarge
+        expr: blindrelay_audience{job="blindrelay-publisher"} > 2000
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The publisher {{ $labels.instance }} admits {{ $value }} viewers itself, so a restart would be slow."
+          description: "Run key distributors, and reissue credentials and tickets from before release 0.4.0."
       - alert: BlindrelayAdmissionSlow
         expr: blindrelay_admission_delay_seconds > 3
         for: 15s
         labels: { severity: warning }
         annotations:
-          summary: "Joiners wait {{ $value | humanizeDuration }} for the publisher {{ $labels.instance }}."
+          summary: "Joiners wait {{ $value | humanizeDuration }} for {{ $labels.instance }}."
 
   - name: blindrelay-nodes
     rules:
@@ -59,6 +66,14 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The roster node {{ $labels.instance }} is not serving."
+      - alert: BlindrelayDistributorDown
+        expr: >
+          up{job="blindrelay-distributor"} == 0
+          or (blindrelay_serving{job="blindrelay-distributor"} == 0 unless ignoring (state) blindrelay_state{state="manifest_expired"})
+        for: 15s
+        labels: { severity: warning }
+        annotations:
+          summary: "The key distributor {{ $labels.instance }} is not serving."
       - alert: BlindrelayGatewayDown
         expr: up{job="blindrelay-gateway"} == 0 or blindrelay_serving{job="blindrelay-gateway"} == 0
         for: 15s

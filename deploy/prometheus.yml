@@ -15,6 +15,9 @@ scrape_configs:
   - job_name: blindrelay-roster
     static_configs:
       - targets: ["10.0.0.11:7401", "10.0.0.12:7401", "10.0.0.13:7401"]
+  - job_name: blindrelay-distributor
+    static_configs:
+      - targets: ["10.0.0.31:7402", "10.0.0.32:7402"]
   - job_name: blindrelay-publisher
     static_configs:
       - targets: ["10.0.0.21:7410"]

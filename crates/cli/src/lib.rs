@@ -109,7 +109,7 @@ Examples:
     /// Sign, show and push the list of nodes
     #[command(subcommand)]
     Manifest(commands::manifest::ManifestCommand),
-    /// Issue, list and revoke the credentials of administrators, publishers, reporters and monitors
+    /// Issue, list and revoke the credentials of administrators, publishers, reporters, monitors and distributors
     #[command(subcommand)]
     Credential(commands::credential::CredentialCommand),
     /// Run a relay; SIGTERM moves its viewers and calls to other relays, then exits
@@ -122,12 +122,17 @@ Examples:
   blindrelay roster
   blindrelay -C /var/lib/blindrelay-roster roster --json")]
     Roster(daemon::roster::RosterOptions),
+    /// Run a key distributor, which admits viewers in place of the publishers; its host must be trusted like theirs
+    #[command(after_help = "Examples:
+  blindrelay distributor
+  blindrelay distributor --credential keys-2.key --metrics 127.0.0.1:9402 --json")]
+    Distributor(daemon::distributor::DistributorOptions),
     /// Run a gateway beside a relay or roster node, for browsers and for networks that block UDP
     #[command(after_help = "Examples:
   blindrelay gateway
   blindrelay gateway --node 127.0.0.1:7401 --certificate /etc/ssl/relay.pem --certificate-key /etc/ssl/relay.key")]
     Gateway(daemon::gateway::GatewayOptions),
-    /// Show the health of the relays, the roster and a channel
+    /// Show the health of the relays, the roster, the key distributors and a channel
     #[command(after_help = "Examples:
   blindrelay status
   blindrelay status --channel briefing --json")]
@@ -163,7 +168,10 @@ fn run_command(arguments: Arguments) -> Result<ExitCode> {
             .map_err(|cause| failure!(InvalidInput, "cannot enter {directory:?}: {cause}"))?;
     }
     let output = Output { is_json: arguments.json };
-    let is_server = matches!(arguments.command, Command::Relay(_) | Command::Roster(_) | Command::Gateway(_));
+    let is_server = matches!(
+        arguments.command,
+        Command::Relay(_) | Command::Roster(_) | Command::Distributor(_) | Command::Gateway(_)
+    );
     logger::install_logger(output, if is_server { LevelFilter::INFO } else { LevelFilter::WARN })?;
     // The promise checker reads a worker's memory, which the kernel refuses for a process that cannot dump core.
     #[cfg(feature = "testbed")]
@@ -196,6 +204,7 @@ fn run_command(arguments: Arguments) -> Result<ExitCode> {
         Command::Credential(command) => command.run(context),
         Command::Relay(options) => daemon::relay::run_relay(context, options),
         Command::Roster(options) => daemon::roster::run_roster(context, options),
+        Command::Distributor(options) => daemon::distributor::run_distributor(context, options),
         Command::Gateway(options) => daemon::gateway::run_gateway(context, options),
         Command::Status(options) => block_on(commands::status::show_status(context, options)),
         Command::Completions { shell } => print_completions(shell),

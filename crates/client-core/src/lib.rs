@@ -20,7 +20,7 @@ pub use blindrelay_session::FailoverReason;
 pub use call::{
     CallEnd, CallEvent, CallNode, CallState, HostNetwork, PolledCalls, ReadCounter, RelayBudget, TransferObserver,
 };
-pub use distributor::{ChannelStatus, DistributorConfig, DistributorNode};
+pub use distributor::{ChannelFault, ChannelStatus, DistributorConfig, DistributorNode};
 pub use publisher::{
     InputMode, InputObserver, InputStats, PublisherConfig, PublisherEnd, PublisherEvent, PublisherNode, PublisherState,
     PublisherStatus, UplinkStatus,

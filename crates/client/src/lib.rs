@@ -24,10 +24,11 @@ pub use blindrelay_net::{Interface, LinkProfile, get_now};
 pub use blindrelay_proto::credential::Delegable;
 pub use blindrelay_proto::signed::{DetachedSignature, Extension, Signable};
 pub use blindrelay_proto::{
-    Bootstrap, BootstrapRelay, Contact, Counters, Credential, Delegated, Entropy, ExchangeKey, Gateway, HostName,
-    Identity, Incarnation, Instant, Invite, InviteId, Manifest, ManifestHash, ManifestId, Node, NodeEndpoint, Now,
-    Outbox, Pass, PublicIdentity, Reachable, RelayEntry, Role, RosterEntry, Serial, Signature, Signed, Signer,
-    StreamId, SubscriberId, Ticket, Track, Transmit, Trust, TrustError, UnixTime, VerifyingKey, ViewerAccess,
+    Bootstrap, BootstrapRelay, ChannelRoot, ChannelSecret, Contact, Counters, Credential, Delegated, DistributorEntry,
+    Entropy, ExchangeKey, Gateway, HostName, Identity, Incarnation, Instant, Invite, InviteId, Manifest, ManifestHash,
+    ManifestId, Node, NodeEndpoint, Now, Outbox, Pass, PublicIdentity, Reachable, RelayEntry, Role, RosterEntry,
+    Serial, Signature, Signed, Signer, StreamId, SubscriberId, Ticket, Track, Transmit, Trust, TrustError, UnixTime,
+    VerifyingKey, ViewerAccess,
 };
 pub use bytes::Bytes;
 pub use node::tunnel::{Carrier, CarrierEvent, TunnelFault};

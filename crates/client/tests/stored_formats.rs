@@ -6,11 +6,14 @@
 use std::path::{Path, PathBuf};
 
 use blindrelay_client::admin::{Register, SubscriberState};
+use blindrelay_client::low_level::proto::codec;
 use blindrelay_client::store::{
     CredentialFile, CredentialList, Envelope, FormatError, InviteList, InviteRevocations, Kind, ManifestFile,
-    OrganizationKey, PrivateKey, Record, SubscriberList, TicketFile, read_text,
+    OrganizationKey, PrivateKey, Record, StoredChannelSecret, SubscriberList, TicketFile, read_text,
 };
-use blindrelay_client::{Invite, PublicIdentity, Role, Serial, SubscriberId, Trust, UnixTime, ViewerAccess};
+use blindrelay_client::{
+    ChannelRoot, Invite, PublicIdentity, Role, Serial, SubscriberId, Trust, UnixTime, ViewerAccess,
+};
 use strum::IntoEnumIterator;
 
 /// A time before any sample's expiry.
@@ -22,22 +25,19 @@ fn get_sample_path(version: u32, name: &str) -> PathBuf {
 
 /// Opens the version 1 sample of `T`, and returns it after a migration to the current version.
 fn load_sample<T: Record>() -> T {
-    let path = get_sample_path(1, &T::KIND.to_string());
-    let text = T::load(&path).unwrap().to_text();
-    assert_eq!(*text == read_text(&path).unwrap().trim(), T::KIND.get_version() == 1);
-    T::from_text(&text).unwrap()
+    load_named_sample(1, &T::KIND.to_string())
 }
 
 fn load_trust() -> Trust {
     load_sample::<ManifestFile>().to_trust(WALL).unwrap()
 }
 
-/// Opens a version 2 sample, and checks that it encodes to the same text.
-fn load_current_sample<T: Record>(name: &str) -> T {
-    let path = get_sample_path(2, name);
-    let record = T::load(&path).unwrap();
-    assert_eq!(*record.to_text(), read_text(&path).unwrap().trim());
-    record
+/// Opens a sample and returns it after a migration. A sample of the current version must encode to the same text.
+fn load_named_sample<T: Record>(version: u32, name: &str) -> T {
+    let path = get_sample_path(version, name);
+    let text = T::load(&path).unwrap().to_text();
+    assert_eq!(*text == read_text(&path).unwrap().trim(), T::KIND.get_version() == version);
+    T::from_text(&text).unwrap()
 }
 
 #[test]
@@ -52,28 +52,28 @@ fn every_version_of_every_kind_has_a_sample() {
 
 #[test]
 fn version_2_operator_samples_open() {
-    let trust = load_current_sample::<ManifestFile>("manifest").to_trust(WALL).unwrap();
+    let trust = load_named_sample::<ManifestFile>(2, "manifest").to_trust(WALL).unwrap();
     let manifest = trust.manifest().unwrap();
     let endpoints: Vec<_> = manifest.relays[0].alternatives.iter().map(ToString::to_string).collect();
     let gateway = format!("https://relay.example.org:4433/#sha256={}", "ab".repeat(32));
     assert_eq!(endpoints, ["[::1]:7400", "relay.example.org:7400", &gateway, "wss://relay.example.org/"]);
     assert_eq!((manifest.version, manifest.predecessors.len()), (2, 1));
 
-    let administrator = load_current_sample::<CredentialFile>("credential");
+    let administrator = load_named_sample::<CredentialFile>(2, "credential");
     assert_eq!(trust.verify_credential(&administrator.signer.credential, WALL).unwrap().role, Role::Administrator);
-    let monitor = &load_current_sample::<CredentialList>("credential-list").entries["monitor"].credential;
+    let monitor = &load_named_sample::<CredentialList>(2, "credential-list").entries["monitor"].credential;
     assert!(monitor.role == Role::Monitor && trust.is_revoked(&monitor.identity.signing));
 }
 
 #[test]
 fn version_2_subscriber_and_reporter_samples_open() {
-    let trust = load_current_sample::<ManifestFile>("manifest").to_trust(WALL).unwrap();
+    let trust = load_named_sample::<ManifestFile>(2, "manifest").to_trust(WALL).unwrap();
     let load_envelope = |name| Envelope::load(&get_sample_path(2, name)).unwrap();
-    let access = load_current_sample::<ViewerAccess>("ticket");
+    let access = load_named_sample::<ViewerAccess>(2, "ticket");
     let ticket = trust.verify(&access.ticket, WALL).unwrap();
     assert_eq!(access.bootstrap.relays, [(&trust.manifest().unwrap().relays[0]).into()]);
     assert_eq!(access.bootstrap.names[0].to_string(), "relays.example.org:7400");
-    let keyless = load_current_sample::<TicketFile>("ticket-without-secret");
+    let keyless = load_named_sample::<TicketFile>(2, "ticket-without-secret");
     assert!(keyless.into_access(Some(load_sample::<PrivateKey>().0)).is_ok());
 
     let key = load_sample::<OrganizationKey>();
@@ -84,7 +84,7 @@ fn version_2_subscriber_and_reporter_samples_open() {
 
     let reporter: CredentialFile = load_envelope("credential-encrypted").open(Some("sample")).unwrap();
     let list: InviteList = load_envelope("invite-list").open_sealed(&reporter.derive_list_key()).unwrap();
-    let invite = load_current_sample::<Invite>("invite");
+    let invite = load_named_sample::<Invite>(2, "invite");
     assert_eq!(trust.verify(&invite.pass, WALL).unwrap().invite, list.entries["source"].id);
 }
 
@@ -101,6 +101,44 @@ fn version_3_subscriber_list_opens() {
     assert_eq!((ticket.serial, Some(ticket.expiry)), (Serial(2), entry.expiry));
     assert_eq!((ticket.issuer_index, list.issuers.len()), (0, 1));
     assert!(list.entries["ben@example.org"].is_removed && !entry.is_removed);
+}
+
+#[test]
+fn version_3_samples_hold_the_channel_secret_where_it_belongs() {
+    let trust = load_named_sample::<ManifestFile>(3, "manifest").to_trust(WALL).unwrap();
+    let [administrator, publisher, distributor] = ["credential", "credential-publisher", "credential-distributor"]
+        .map(|name| load_named_sample::<CredentialFile>(3, name));
+    let listed_keys = Vec::from_iter(trust.list_distributors().map(|entry| entry.signing_key));
+    assert_eq!(listed_keys, [distributor.credential().identity.signing]);
+    assert_eq!(
+        load_named_sample::<CredentialList>(3, "credential-list").entries["distributor"].credential.role,
+        Role::Distributor
+    );
+    assert!(distributor.signer.channel_secret.is_none() && distributor.channel_root.is_none());
+    assert!(publisher.channel_root.is_none());
+
+    let plain = load_named_sample::<ViewerAccess>(3, "ticket");
+    let channel = trust.verify(&plain.ticket, WALL).unwrap().channel;
+    let expected = ChannelRoot::derive(&load_sample::<OrganizationKey>().identity).derive_channel_secret(&channel);
+    let keyless = load_named_sample::<TicketFile>(3, "ticket-without-secret");
+    assert!(matches!(keyless.channel_secret, StoredChannelSecret::Sealed(_)));
+    assert!(!codec::encode(&keyless).windows(16).any(|bytes| bytes == expected.as_bytes()));
+    for secret in [
+        administrator.channel_root.map(|root| root.derive_channel_secret(&channel)),
+        publisher.signer.channel_secret,
+        plain.channel_secret,
+        keyless.into_access(Some(load_sample::<PrivateKey>().0)).unwrap().channel_secret,
+    ] {
+        assert_eq!(secret.unwrap().as_bytes(), expected.as_bytes());
+    }
+}
+
+#[test]
+fn earlier_versions_have_no_channel_secret() {
+    for version in [1, 2] {
+        assert!(load_named_sample::<CredentialFile>(version, "credential").channel_root.is_none());
+        assert!(load_named_sample::<ViewerAccess>(version, "ticket").channel_secret.is_none());
+    }
 }
 
 #[test]

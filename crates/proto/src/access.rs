@@ -9,7 +9,7 @@ use zeroize::Zeroizing;
 
 use crate::codec::decode;
 use crate::credential::{Delegated, Pass, Ticket};
-use crate::distribution::ChannelSecret;
+use crate::distribution::{ChannelSecret, SealedChannelSecret};
 use crate::endpoint::{Contact, HostName, NodeEndpoint, Reachable, implement_reachable, split_covering_sample};
 use crate::entropy::Entropy;
 use crate::id::StreamId;
@@ -92,6 +92,18 @@ impl From<Vec<Contact>> for Bootstrap {
     }
 }
 
+/// The channel's secret in a [`TicketFile`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub enum StoredChannelSecret {
+    /// The issuer had none, so the viewer uses only the publisher's embedded key distributor.
+    #[default]
+    Absent,
+    /// In a ticket that holds the secret of its identity too.
+    Plain(ChannelSecret),
+    /// In a ticket for the subscriber's own key, which may travel in the open.
+    Sealed(SealedChannelSecret),
+}
+
 /// A ticket as it is stored and mailed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TicketFile {
@@ -103,27 +115,27 @@ pub struct TicketFile {
     pub ticket: Delegated<Ticket>,
     /// The secret of the ticket's identity, unless the subscriber brought their own key.
     pub identity: Option<Identity>,
-    /// The channel's secret. Without it, the viewer uses only the publisher's embedded key distributor.
-    #[serde(skip)]
-    pub channel_secret: Option<ChannelSecret>,
+    /// Turns the shares of external key distributors into keys.
+    pub channel_secret: StoredChannelSecret,
 }
 
 impl TicketFile {
     /// Decodes the `body` of a text record of `kind` and format `version`.
     pub fn decode_body(kind: Kind, version: u32, body: &[u8]) -> Result<Self, FormatError> {
-        let (organization, contacts, ticket, identity): (_, Vec<Contact>, _, _) = match (kind, version) {
+        let (organization, bootstrap, ticket, identity) = match (kind, version) {
             (Kind::Ticket, 1) => {
-                let (organization, contacts, ticket, identity) = decode(body)?;
-                (organization, contacts, ticket, Some(identity))
+                let (organization, contacts, ticket, identity): (_, Vec<Contact>, _, _) = decode(body)?;
+                (organization, contacts.into(), ticket, Some(identity))
             }
             (Kind::KeylessTicket, _) => {
-                let (organization, contacts, ticket) = decode(body)?;
-                (organization, contacts, ticket, None)
+                let (organization, contacts, ticket): (_, Vec<Contact>, _) = decode(body)?;
+                (organization, contacts.into(), ticket, None)
             }
+            (Kind::Ticket, 2) => decode(body)?,
             (Kind::Ticket, _) => return Ok(decode(body)?),
             (found, _) => return Err(FormatError::Kind { expected: Kind::Ticket, found }),
         };
-        Ok(Self { organization, bootstrap: contacts.into(), ticket, identity, channel_secret: None })
+        Ok(Self { organization, bootstrap, ticket, identity, channel_secret: StoredChannelSecret::Absent })
     }
 
     /// Combines the ticket with its own secret, or else with `own_key`.
@@ -133,6 +145,14 @@ impl TicketFile {
         if ticket.get_unverified().identity != *identity.public() {
             return Err(FormatError::KeyIncorrect);
         }
+        let channel_secret = match channel_secret {
+            StoredChannelSecret::Absent => None,
+            StoredChannelSecret::Plain(secret) => Some(secret),
+            StoredChannelSecret::Sealed(sealed) => {
+                let (channel, issuer) = (ticket.get_unverified().channel, ticket.credential.get_unverified().identity);
+                Some(sealed.open(&channel, &identity, &issuer.exchange).ok_or(FormatError::Malformed)?)
+            }
+        };
         Ok(ViewerAccess { organization, bootstrap, ticket, identity, channel_secret })
     }
 }
@@ -155,6 +175,7 @@ pub struct ViewerAccess {
 
 impl From<ViewerAccess> for TicketFile {
     fn from(ViewerAccess { organization, bootstrap, ticket, identity, channel_secret }: ViewerAccess) -> Self {
+        let channel_secret = channel_secret.map(StoredChannelSecret::Plain).unwrap_or_default();
         Self { organization, bootstrap, ticket, identity: Some(identity), channel_secret }
     }
 }

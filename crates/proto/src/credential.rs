@@ -74,8 +74,6 @@ pub struct Signer {
     /// The holder's secret.
     pub identity: Identity,
     /// The secret of a publisher's channel. Without it, the publisher uses no external key distributor.
-    /// It is no part of this type's encoding.
-    #[serde(skip)]
     pub channel_secret: Option<ChannelSecret>,
 }
 

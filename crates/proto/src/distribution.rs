@@ -2,19 +2,21 @@
 
 use std::fmt;
 
-use blindrelay_crypto::HmacKey;
+use blindrelay_crypto::{AesGcmSivKey, HmacKey, NONCE_LENGTH, TAG_LENGTH};
 use serde::{Deserialize, Serialize};
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 use crate::byte_array::define_byte_array;
 use crate::codec;
 use crate::id::{Serial, StreamId, SubscriberId, hash_parts, truncate};
-use crate::identity::{Identity, VerifyingKey, derive_secret};
+use crate::identity::{ExchangeKey, Identity, VerifyingKey, derive_secret};
 
 /// The most distributors that a broadcast uses.
 pub const MAX_DISTRIBUTOR_COUNT: usize = 16;
 /// A viewer uses only this many of them.
 pub const VIEWER_DISTRIBUTOR_COUNT: usize = 3;
+/// Equals the length of a share and of a frame key. Every ticket holds one, so it is no longer.
+const CHANNEL_SECRET_LENGTH: usize = 16;
 
 define_byte_array!(
     /// Names a key distributor. Only the organization issues the keys behind it, so 4 bytes suffice.
@@ -77,7 +79,7 @@ impl fmt::Debug for ClaimKey {
 
 /// What a channel's publishers and subscribers know, and its distributors do not.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct ChannelSecret(Zeroizing<[u8; 32]>);
+pub struct ChannelSecret(Zeroizing<[u8; CHANNEL_SECRET_LENGTH]>);
 
 impl ChannelSecret {
     /// Returns the key of the channel's claims.
@@ -91,9 +93,39 @@ impl ChannelSecret {
     }
 
     /// Returns the secret itself.
-    pub fn as_bytes(&self) -> &[u8; 32] {
+    pub fn as_bytes(&self) -> &[u8; CHANNEL_SECRET_LENGTH] {
         &self.0
     }
+
+    /// Encrypts the secret of `channel` from `issuer` to `subscriber`. Returns `None` if that key has low order.
+    pub fn seal(&self, channel: &StreamId, issuer: &Identity, subscriber: &ExchangeKey) -> Option<SealedChannelSecret> {
+        let key = derive_sealing_key(issuer, subscriber)?;
+        let mut ciphertext = *self.0;
+        let tag = key.seal_in_place([0; NONCE_LENGTH], &channel.0, &mut ciphertext);
+        Some(SealedChannelSecret { ciphertext, tag })
+    }
+}
+
+/// A [`ChannelSecret`] that only its issuer and one subscriber can decrypt.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SealedChannelSecret {
+    ciphertext: [u8; CHANNEL_SECRET_LENGTH],
+    tag: [u8; TAG_LENGTH],
+}
+
+impl SealedChannelSecret {
+    /// Returns the secret of `channel`, if `issuer` sealed it to `subscriber`.
+    pub fn open(&self, channel: &StreamId, subscriber: &Identity, issuer: &ExchangeKey) -> Option<ChannelSecret> {
+        let mut buffer = Zeroizing::new([&self.ciphertext[..], &self.tag].concat());
+        let key = derive_sealing_key(subscriber, issuer)?;
+        let plaintext = key.open_in_place([0; NONCE_LENGTH], &channel.0, &mut buffer).ok()?;
+        Some(ChannelSecret(Zeroizing::new(truncate(plaintext))))
+    }
+}
+
+/// The key encrypts one message for each channel, and AES-GCM-SIV needs no nonce to tell those apart.
+fn derive_sealing_key(identity: &Identity, peer: &ExchangeKey) -> Option<AesGcmSivKey> {
+    Some(AesGcmSivKey::new(&*identity.derive_shared_secret(peer, "blindrelay sealed channel secret")?))
 }
 
 impl fmt::Debug for ChannelSecret {

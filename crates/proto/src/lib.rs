@@ -38,14 +38,14 @@ pub mod timeouts;
 pub mod trust;
 pub mod update_cache;
 
-pub use access::{Bootstrap, BootstrapRelay, Invite, TicketFile, ViewerAccess};
+pub use access::{Bootstrap, BootstrapRelay, Invite, StoredChannelSecret, TicketFile, ViewerAccess};
 pub use bitrate::BitrateEstimator;
 pub use bundle::{Bundle, Track};
 pub use call_probe::CallProbe;
 pub use codec::DecodeError;
 pub use counters::Counters;
 pub use credential::{Credential, Delegated, Pass, Role, Signer, Ticket, TrustError};
-pub use distribution::{ChannelSecret, DistributorId};
+pub use distribution::{ChannelRoot, ChannelSecret, DistributorId};
 pub use endpoint::{Contact, Gateway, HostName, NodeEndpoint, Reachable, split_covering_sample};
 pub use entropy::Entropy;
 pub use id::{InviteId, Serial, StreamId, SubscriberId};

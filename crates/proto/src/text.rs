@@ -59,13 +59,8 @@ impl Kind {
     pub fn get_version(self) -> u32 {
         match self {
             Self::OrganizationKey | Self::Key | Self::PublicKey | Self::KeylessTicket => 1,
-            Self::SubscriberList => 3,
-            Self::Credential
-            | Self::Manifest
-            | Self::Ticket
-            | Self::Invite
-            | Self::CredentialList
-            | Self::InviteList => 2,
+            Self::Invite | Self::InviteList => 2,
+            Self::Credential | Self::Manifest | Self::Ticket | Self::CredentialList | Self::SubscriberList => 3,
         }
     }
 }
@@ -281,7 +276,7 @@ mod tests {
         assert_eq!(parse_body("hello"), Err(FormatError::Missing));
         assert_eq!(parse_body(&text[..40]), Err(FormatError::Truncated));
         assert_eq!(parse_body(&format!("{text} {}", create_text(b"another"))), Err(FormatError::Multiple));
-        assert_eq!(parse_body(&text.replace("-2-", "-1-")), Err(FormatError::Checksum));
-        assert_eq!(parse_body(&text.replace("-2-", "-3-")), Err(FormatError::Version(3)));
+        assert_eq!(parse_body(&text.replace("-3-", "-1-")), Err(FormatError::Checksum));
+        assert_eq!(parse_body(&text.replace("-3-", "-4-")), Err(FormatError::Version(4)));
     }
 }

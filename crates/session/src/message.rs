@@ -132,6 +132,8 @@ pub enum Message {
     KeyframeRequest,
     /// Concerns the key stream that this distributor has for the channel of a viewer's link.
     KeyStream(DistributorId, KeyStreamMessage),
+    /// A publisher's first message to a key distributor. The link then carries only sealed offers and reports.
+    OfferHello(Bytes),
 }
 
 /// What a viewer and its relay exchange about a key stream. Its `Announce`, `Reply` and `KeySlice` need no such envelope.
@@ -372,6 +374,8 @@ pub struct RelayStatus {
     pub bundle_age_ms: Option<u64>,
     /// The time since the stream's newest frame arrived. It grows while the publisher is idle or paused.
     pub frame_age_ms: Option<u64>,
+    /// Whether the node is a key distributor that cannot pass a publisher's keys on.
+    pub is_stalled: bool,
 }
 
 /// Returns the steering byte of the relay worker that holds the sources of `stream`.

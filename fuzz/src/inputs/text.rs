@@ -80,7 +80,13 @@ pub fn create_records() -> Vec<Vec<u8>> {
     let entries = [("ada@example.org".into(), subscriber)].into();
     [
         encode_text_and_body(&FIXTURE.viewers[0]),
-        encode_text_and_body(&TicketFile { organization, bootstrap, ticket, identity: None, channel_secret: None }),
+        encode_text_and_body(&TicketFile {
+            organization,
+            bootstrap,
+            ticket,
+            identity: None,
+            channel_secret: Default::default(),
+        }),
         encode_text_and_body(&FIXTURE.invite),
         encode_text_and_body(&key),
         encode_text_and_body(&PrivateKey(identity)),

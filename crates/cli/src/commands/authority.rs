@@ -119,6 +119,7 @@ impl Authority {
         manifest.revoked.extend(revoked_entries.map(|entry| entry.credential.identity.signing));
         manifest.revoked.sort();
         manifest.revoked.dedup();
+        manifest.distributors.retain(|entry| manifest.revoked.binary_search(&entry.signing_key).is_err());
         for entry in self.credentials.entries.values_mut() {
             entry.is_revoked = manifest.revoked.binary_search(&entry.credential.identity.signing).is_ok();
         }

@@ -1,4 +1,4 @@
-//! `credential`: the credentials of administrators, publishers, reporters and monitors.
+//! `credential`: the credentials of administrators, publishers, reporters, monitors and key distributors.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -27,7 +27,8 @@ pub enum CredentialCommand {
     #[command(after_help = "Examples:
   blindrelay credential create administrator --encrypt
   blindrelay credential create publisher --channel briefing
-  blindrelay credential create reporter --name desk-2 --valid-for 90d")]
+  blindrelay credential create reporter --name desk-2 --valid-for 90d
+  blindrelay credential create distributor --name keys-1")]
     Create(CreateOptions),
     /// List the credentials that the organization has issued
     #[command(after_help = "Examples:
@@ -62,6 +63,8 @@ enum RoleName {
     Reporter,
     /// Runs `status`, and can change nothing
     Monitor,
+    /// Admits the viewers of every channel, once the manifest lists its public key
+    Distributor,
 }
 
 #[derive(Args)]
@@ -102,12 +105,19 @@ fn run_create(context: &Context, options: CreateOptions) -> Result<()> {
     // The passphrase is read before the directory is locked, so that an open prompt blocks no removal or revocation.
     let staged = StagedCredential::new(&key, request, &options.encryption)?;
     let expiry = format_time(staged.entry.credential.expiry);
+    let public_key = (role == Role::Distributor).then(|| staged.entry.credential.identity.to_text());
     staged.commit(&mut Authority::with_key(key, &options.authority)?)?;
     let (role, path) = (get_role_name(role), get_credential_path(&name));
-    let text = format!("Wrote the {role} credential {path:?}, valid until {expiry}.");
-    Ok(context
-        .output
-        .print_result(json!({ "name": name, "role": role, "path": path.to_string_lossy(), "expiry": expiry }), text)?)
+    let mut text = format!("Wrote the {role} credential {path:?}, valid until {expiry}.");
+    let mut value = json!({ "name": name, "role": role, "path": path.to_string_lossy(), "expiry": expiry });
+    if let Some(public_key) = public_key {
+        text += &format!(
+            "\nAdd this line to the hosts, and sign the manifest:\n\ndistributor ADDRESS:PORT {}",
+            *public_key
+        );
+        value["public_key"] = public_key.as_str().into();
+    }
+    Ok(context.output.print_result(value, text)?)
 }
 
 fn resolve_role(key: &OrganizationKey, role: RoleName, channel_name: Option<&str>) -> Result<Role> {
@@ -115,6 +125,7 @@ fn resolve_role(key: &OrganizationKey, role: RoleName, channel_name: Option<&str
         (RoleName::Administrator, None) => Ok(Role::Administrator),
         (RoleName::Reporter, None) => Ok(Role::Reporter),
         (RoleName::Monitor, None) => Ok(Role::Monitor),
+        (RoleName::Distributor, None) => Ok(Role::Distributor),
         (RoleName::Publisher, Some(name)) => {
             let list = SubscriberStore::new(key.public_key(), name, key.derive_list_key()).load_list()?;
             Ok(Role::Publisher(list.get_channel()))

@@ -6,9 +6,12 @@ use std::time::Duration;
 
 use anyhow::Result;
 use blindrelay_client::admin::{IssueKind, Subscriber};
+use blindrelay_client::store::{CredentialFile, Record};
 use blindrelay_gateway::{Gateway, GatewayConfig, Limits};
 use blindrelay_net::{Socket, get_now};
-use blindrelay_proto::{Contact, Entropy, Identity, NodeEndpoint, RelayEntry, Role, RosterEntry, Trust};
+use blindrelay_proto::{
+    Contact, DistributorEntry, Entropy, Identity, NodeEndpoint, RelayEntry, Role, RosterEntry, Trust,
+};
 use blindrelay_relay::server::{Server, ServerConfig};
 use blindrelay_roster::DEFAULT_REQUEST_TIMEOUT;
 use clap::Args;
@@ -20,7 +23,7 @@ use super::credential::{CredentialRequest, StagedCredential};
 use super::delivery::SecretDestination;
 use super::dev_player::PlayerFiles;
 use super::invite::{ReporterOptions, create_invite};
-use super::manifest::create_manifest;
+use super::manifest::{create_manifest, format_node_counts};
 use super::organization::create_organization;
 use super::subscriber::issue::Issuer;
 use super::subscriber::{ChannelOptions, TicketOptions};
@@ -29,6 +32,7 @@ use crate::context::{
     read_trust,
 };
 use crate::daemon::Service;
+use crate::daemon::distributor::DistributorService;
 use crate::daemon::relay::DEFAULT_VIEWERS_PER_THREAD;
 use crate::daemon::roster::{DATABASE_PATH, RosterService};
 use crate::input::hosts::Hosts;
@@ -48,6 +52,9 @@ pub struct DevOptions {
     /// The number of relays
     #[arg(long, value_name = "COUNT", default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=64))]
     relays: u8,
+    /// The number of key distributors; with 0, the publisher admits the viewers
+    #[arg(long, value_name = "COUNT", default_value_t = 2, value_parser = clap::value_parser!(u8).range(..=16))]
+    distributors: u8,
     /// The built web player [default: player beside this program, or dist/player]
     #[arg(long, value_name = "DIRECTORY")]
     player: Option<PathBuf>,
@@ -83,7 +90,23 @@ pub async fn run_dev_cluster(context: &Context, options: DevOptions) -> Result<(
     let alternatives = vec![start_gateway(contact.address, &mut gateways)?];
     hosts.roster.push(RosterEntry { alternatives, ..RosterEntry::new(contact, identity.public().signing) });
 
-    let trust = create_credentials(context, hosts)?;
+    let mut authority = open_authority(context)?;
+    let mut distributor_setups = Vec::new();
+    for number in 1..=options.distributors {
+        let name = format!("distributor-{number}");
+        create_credential(&mut authority, &name, Role::Distributor)?;
+        let (signer, socket) = (CredentialFile::load(format!("{name}.key"))?.signer, Socket::bind(bind_address)?);
+        let keys = signer.identity.public();
+        let contact = Contact { address: socket.local_address(), key: keys.exchange };
+        hosts.distributors.push(DistributorEntry::new(contact, keys.signing));
+        distributor_setups.push((signer, socket));
+    }
+
+    let node_counts = format_node_counts(&authority.sign_manifest(create_manifest(hosts, 2 * VALIDITY))?);
+    create_channel_and_credentials(authority)?;
+    let trust = read_trust(Path::new(MANIFEST_PATH))?;
+    let start_distributor = |(signer, socket)| DistributorService::start(signer, trust.clone(), socket);
+    let distributors = distributor_setups.into_iter().map(start_distributor).collect::<Result<Vec<_>>>()?;
     for relay in &relays {
         relay.merge_trust(&trust);
     }
@@ -91,12 +114,12 @@ pub async fn run_dev_cluster(context: &Context, options: DevOptions) -> Result<(
     create_ticket_and_invite(context).await?;
     let ticket = std::fs::read_to_string(TICKET_PATH)?;
     let link = player.map(PlayerFiles::start_server).transpose()?.map(|url| format!("{url}#{}", ticket.trim()));
-    print_commands(context, directory.path(), relays.len(), link)?;
+    print_commands(context, directory.path(), &node_counts, link)?;
     tokio::select! {
         () = signals.wait_for_signal() => {}
-        () = report_stored_manifest(&relays, &roster) => {}
+        () = report_stored_manifest(&relays, &roster, &distributors) => {}
     }
-    roster.stop()
+    distributors.into_iter().try_for_each(DistributorService::stop).and(roster.stop())
 }
 
 /// Adds a gateway for `node_address` to `gateways`, and returns its endpoint. On loopback it needs no certificate.
@@ -110,29 +133,32 @@ fn start_gateway(node_address: SocketAddr, gateways: &mut Vec<Gateway>) -> Resul
 }
 
 /// The nodes share the operator's manifest file, so a push is confirmed with whatever that file holds.
-async fn report_stored_manifest(relays: &[Server], roster: &RosterService) {
+async fn report_stored_manifest(relays: &[Server], roster: &RosterService, distributors: &[DistributorService]) {
     loop {
         if let Ok(trust) = read_trust(Path::new(MANIFEST_PATH)) {
             relays.iter().for_each(|relay| relay.set_stored_manifest(trust.manifest_id()));
+            distributors.iter().for_each(|distributor| distributor.set_stored_manifest(trust.manifest_id()));
             roster.set_stored_manifest(trust.manifest_id());
         }
         tokio::time::sleep(MANIFEST_POLL_INTERVAL).await;
     }
 }
 
-/// Writes the manifest, the channel and a credential for each role.
-fn create_credentials(context: &Context, hosts: Hosts) -> Result<Trust> {
+fn open_authority(context: &Context) -> Result<Authority> {
     let key = OrganizationOptions { organization: ORGANIZATION_KEY_PATH.into(), credential_list: None };
-    let options = AuthorityOptions { key, manifest: MANIFEST_PATH.into() };
-    let mut authority = Authority::open(context, &options)?;
-    authority.sign_manifest(create_manifest(hosts, 2 * VALIDITY))?;
+    Authority::open(context, &AuthorityOptions { key, manifest: MANIFEST_PATH.into() })
+}
+
+fn create_credential(authority: &mut Authority, name: &str, role: Role) -> Result<()> {
+    let channel_name = matches!(role, Role::Publisher(_)).then(|| CHANNEL_NAME.to_owned());
+    let request = CredentialRequest { name, role, channel_name, validity: 2 * VALIDITY };
+    StagedCredential::new(&authority.key, request, &EncryptionOptions::default())?.commit(authority)
+}
+
+fn create_channel_and_credentials(mut authority: Authority) -> Result<()> {
     create_channel(authority.key.public_key(), CHANNEL_NAME)?;
-    let publisher = (authority.key.get_publisher_role(CHANNEL_NAME), Some(CHANNEL_NAME.to_owned()));
-    for (role, channel_name) in [(Role::Administrator, None), publisher, (Role::Reporter, None)] {
-        let request = CredentialRequest { name: get_role_name(role), role, channel_name, validity: 2 * VALIDITY };
-        StagedCredential::new(&authority.key, request, &EncryptionOptions::default())?.commit(&mut authority)?;
-    }
-    read_trust(&options.manifest)
+    let roles = [Role::Administrator, authority.key.get_publisher_role(CHANNEL_NAME), Role::Reporter];
+    roles.into_iter().try_for_each(|role| create_credential(&mut authority, get_role_name(role), role))
 }
 
 async fn create_ticket_and_invite(context: &Context) -> Result<()> {
@@ -159,7 +185,7 @@ async fn create_ticket_and_invite(context: &Context) -> Result<()> {
     invite.commit_file().map(drop)
 }
 
-fn print_commands(context: &Context, directory: &Path, relay_count: usize, link: Option<String>) -> Result<()> {
+fn print_commands(context: &Context, directory: &Path, node_counts: &str, link: Option<String>) -> Result<()> {
     // A relative path to the binary would not work from another directory.
     let program =
         std::env::args_os().next().and_then(|name| name.into_string().ok()).filter(|name| !name.contains('/'));
@@ -172,9 +198,7 @@ fn print_commands(context: &Context, directory: &Path, relay_count: usize, link:
         ("Call", ["call listen", "call dial source.invite"]),
         ("Administer", [&status, &removal]),
     ];
-    let relays = crate::output::format_count(relay_count, "relay");
-    let mut text =
-        format!("A cluster of {relays} and 1 roster node is running. Paste each line into another terminal.\n");
+    let mut text = format!("A cluster of {node_counts} is running. Paste each line into another terminal.\n");
     let mut commands = Vec::new();
     for (title, arguments) in groups {
         let [first, second] = arguments.map(|arguments| format!("{prefix} {arguments}"));

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use blindrelay_client::store::{PrivateKey, Record, StagedFile};
+use blindrelay_client::store::{CredentialFile, Envelope, Kind, PrivateKey, Record, StagedFile};
 use blindrelay_proto::{Entropy, Identity};
 use clap::Subcommand;
 use serde_json::json;
@@ -23,11 +23,11 @@ pub enum KeyCommand {
         #[arg(default_value = NODE_KEY_PATH)]
         file: PathBuf,
     },
-    /// Print the public key of an existing key
+    /// Print the public key of an existing key or credential
     #[command(after_help = "Examples:
   blindrelay key show node.key")]
     Show {
-        /// The key
+        /// The key, or a distributor's credential
         #[arg(default_value = NODE_KEY_PATH)]
         file: PathBuf,
     },
@@ -35,17 +35,22 @@ pub enum KeyCommand {
 
 impl KeyCommand {
     pub fn run(self, context: &Context) -> Result<()> {
-        let key = match self {
+        let identity = match self {
             Self::Create { file } => {
                 check_absent(&file)?;
                 let key = PrivateKey(Identity::generate(&mut Entropy::from_system()));
                 StagedFile::with_line(&file, &key.to_text())?.create()?;
                 mark_key_as_original(&file)?;
-                key
+                key.0
             }
-            Self::Show { file } => PrivateKey::load(file)?,
+            Self::Show { file } => match Envelope::load(&file)? {
+                envelope if envelope.kind() == Kind::Credential => {
+                    context.open_envelope::<CredentialFile>(&envelope, &file)?.signer.identity
+                }
+                envelope => context.open_envelope::<PrivateKey>(&envelope, &file)?.0,
+            },
         };
-        let public_key = key.0.public().to_text();
+        let public_key = identity.public().to_text();
         Ok(context.output.print_result(json!({ "public_key": *public_key }), &*public_key)?)
     }
 }

@@ -1,13 +1,14 @@
 //! `manifest`: the signed list of nodes and revoked credentials.
 
+use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
 use blindrelay_client::discovery::resolve_name;
-use blindrelay_client::store::{Record, read_text};
+use blindrelay_client::store::{CredentialEntry, CredentialList, Record, read_text};
 use blindrelay_net::get_now;
-use blindrelay_proto::{Manifest, PublicIdentity, Reachable, VerifyingKey};
+use blindrelay_proto::{Manifest, PublicIdentity, Reachable, Role, VerifyingKey};
 use clap::{Args, Subcommand};
 use serde_json::{Value, json};
 
@@ -17,7 +18,7 @@ use super::manifest_change::describe_stranded_tickets;
 use super::manifest_push::{pull_manifest, push_manifest};
 use super::roster_change::RosterChangeOptions;
 use crate::context::{AdminOptions, Context, MANIFEST_PATH, block_on, read_trust};
-use crate::expiry::{format_time, parse_duration};
+use crate::expiry::{format_time, is_expired, parse_duration};
 use crate::failure::failure;
 use crate::input::hosts::{Hosts, parse_hosts};
 use crate::output::format_count;
@@ -28,9 +29,10 @@ pub enum ManifestCommand {
     #[command(after_help = "\
 Each line of the list is ROLE ENDPOINT... PUBLIC_KEY [ZONE]. An endpoint is an address or name that clients reach,
 or a gateway's URL. A bootstrap line gives a name that always resolves to some relays, so tickets outlive them all:
-  relay      192.0.2.1:7400 [2001:db8::1]:7400  blindrelay-public-key-1-...-end  west
-  roster     192.0.2.11:7401                    blindrelay-public-key-1-...-end
-  bootstrap  relays.example.org:7400
+  relay        192.0.2.1:7400 [2001:db8::1]:7400  blindrelay-public-key-1-...-end  west
+  roster       192.0.2.11:7401                    blindrelay-public-key-1-...-end
+  distributor  192.0.2.21:7402                    blindrelay-public-key-1-...-end
+  bootstrap    relays.example.org:7400
 
 Examples:
   blindrelay manifest sign hosts.txt
@@ -94,6 +96,7 @@ pub fn create_manifest(hosts: Hosts, validity: Duration) -> Manifest {
         expiry: get_now().wall + validity,
         relays: hosts.relays,
         roster: hosts.roster,
+        distributors: hosts.distributors,
         bootstrap_names: hosts.bootstrap_names,
         ..Manifest::default()
     }
@@ -105,7 +108,9 @@ fn sign_manifest(context: &Context, options: &SignOptions) -> Result<()> {
     let manifest = create_manifest(hosts, options.valid_for);
     let mut authority = Authority::open(context, &options.authority)?;
     let marker = FirstVersionMarker::for_key(&options.authority.key.organization, authority.key.public_key());
-    let is_new = marker.is_valid() && authority.credentials.entries.is_empty();
+    // The first manifest can list a distributor only after its credential was issued.
+    let is_new = marker.is_valid()
+        && authority.credentials.entries.values().all(|entry| entry.credential.role == Role::Distributor);
     if let Some(previous) = authority.manifest() {
         options.roster.check_change(context, &authority, &options.authority.manifest, &manifest)?;
         if let Some(warning) = describe_stranded_tickets(previous, &manifest) {
@@ -121,6 +126,7 @@ fn sign_manifest(context: &Context, options: &SignOptions) -> Result<()> {
             options.authority.manifest
         ));
     }
+    check_distributors(context, &manifest, &authority.credentials);
     authority.amends_roster_change = options.roster.amend;
     let manifest = authority.sign_manifest(manifest)?;
     if marker.is_valid()
@@ -131,15 +137,52 @@ fn sign_manifest(context: &Context, options: &SignOptions) -> Result<()> {
     drop(authority);
     let (version, expiry) = (manifest.version, format_time(manifest.expiry));
     let (relay_count, roster_count) = (manifest.relays.len(), manifest.roster.len());
+    let distributor_count = manifest.distributors.len();
     let text = format!(
-        "Wrote manifest version {version} to {:?}: {} and {}, valid until {expiry}.",
+        "Wrote manifest version {version} to {:?}: {}, valid until {expiry}.",
         options.authority.manifest,
-        format_count(relay_count, "relay"),
-        format_count(roster_count, "roster node"),
+        format_node_counts(&manifest),
     );
-    let value =
-        json!({ "version": version, "expiry": expiry, "relay_count": relay_count, "roster_count": roster_count });
+    let value = json!({
+        "version": version,
+        "expiry": expiry,
+        "relay_count": relay_count,
+        "roster_count": roster_count,
+        "distributor_count": distributor_count,
+    });
     Ok(context.output.print_result(value, text)?)
+}
+
+/// Returns a phrase such as "3 relays and 1 roster node".
+pub fn format_node_counts(manifest: &Manifest) -> String {
+    let relays = format_count(manifest.relays.len(), "relay");
+    let roster = format_count(manifest.roster.len(), "roster node");
+    match manifest.distributors.len() {
+        0 => format!("{relays} and {roster}"),
+        count => format!("{relays}, {roster} and {}", format_count(count, "key distributor")),
+    }
+}
+
+/// Warns about each distributor of `manifest` that cannot serve, or that shares a host with a relay.
+fn check_distributors(context: &Context, manifest: &Manifest, credentials: &CredentialList) {
+    let relay_contacts = manifest.relays.iter().flat_map(Reachable::list_contacts);
+    let relay_hosts: HashSet<_> = relay_contacts.map(|contact| contact.address.ip()).collect();
+    for distributor in &manifest.distributors {
+        let has_key = |entry: &&CredentialEntry| entry.credential.identity.signing == distributor.signing_key;
+        let mut hosts = distributor.list_contacts().map(|contact| contact.address.ip());
+        let problem = match credentials.entries.values().find(has_key) {
+            Some(entry) if entry.is_revoked => "is revoked, so it was left out; delete its line",
+            Some(entry) if is_expired(entry.credential.expiry) => "has an expired credential; issue another",
+            entry if entry.is_none_or(|entry| entry.credential.role != Role::Distributor) => {
+                "has no known credential; list the public key that `credential create distributor` prints"
+            }
+            _ if hosts.any(|host| !host.is_loopback() && relay_hosts.contains(&host)) => {
+                "has the address of a relay; whoever controls a distributor and has any ticket can watch, so move it"
+            }
+            _ => continue,
+        };
+        context.output.print_warning(format_args!("the distributor at {} {problem}", distributor.contact.address));
+    }
 }
 
 fn show_manifest(context: &Context, path: &Path) -> Result<()> {
@@ -161,7 +204,9 @@ fn show_manifest(context: &Context, path: &Path) -> Result<()> {
     lines.extend(bootstrap_names.iter().map(|name| format!("bootstrap {}", name.escape_debug())));
     let relays = manifest.relays.iter().map(|relay| describe_node("relay", relay, relay.signing_key, &relay.zone));
     let roster = manifest.roster.iter().map(|node| describe_node("roster", node, node.signing_key, ""));
-    let (node_lines, nodes): (Vec<_>, Vec<_>) = relays.chain(roster).unzip();
+    let distributors =
+        manifest.distributors.iter().map(|node| describe_node("distributor", node, node.signing_key, ""));
+    let (node_lines, nodes): (Vec<_>, Vec<_>) = relays.chain(roster).chain(distributors).unzip();
     lines.extend(node_lines);
     let value = json!({
         "organization": organization,

@@ -60,7 +60,8 @@ pub async fn push_manifest(context: &Context, options: &AdminOptions) -> Result<
     }
     let id = admin.trust().manifest_id();
 
-    let reports = list_node_reports(&admin.push_manifest().await?);
+    let (status, distributors) = tokio::try_join!(admin.push_manifest(), admin.push_manifest_to_distributors())?;
+    let reports = list_node_reports(&status, &distributors);
     context.output.print_result(json!({ "version": version, "nodes": reports }), format_reports(&reports))?;
     if let Some(other) = reports.iter().filter_map(|report| report.manifest).find(|other| other.has_news_for(id)) {
         return Err(failure!(

@@ -1,4 +1,4 @@
-//! `status`: the health of relays, roster nodes, gateways and a channel.
+//! `status`: the health of relays, roster nodes, key distributors, gateways and a channel.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -90,13 +90,19 @@ pub async fn show_status(context: &Context, options: StatusOptions) -> Result<()
     let session = context.create_monitor(&options.admin)?;
     let admin = &session.admin;
     let channel_id = options.channel.as_ref().map(|name| admin.get_channel(name));
-    let (status, mut gateways) =
-        tokio::join!(admin.get_status(channel_id), probe_gateways(admin.trust(), options.admin.timeout));
+    let (status, mut distributors, mut gateways) = tokio::join!(
+        admin.get_status(channel_id),
+        admin.get_distributor_status(channel_id),
+        probe_gateways(admin.trust(), options.admin.timeout)
+    );
     let (status, newest_trust) = (status?, admin.get_newest_trust());
     if newest_trust.manifest_id() != admin.trust().manifest_id() {
-        gateways = probe_gateways(&newest_trust, options.admin.timeout).await;
+        (distributors, gateways) = tokio::join!(
+            admin.get_distributor_status(channel_id),
+            probe_gateways(&newest_trust, options.admin.timeout)
+        );
     }
-    let nodes = list_node_reports(&status);
+    let nodes = list_node_reports(&status, &distributors?);
     let channel = match options.channel {
         Some(name) => Some(create_channel_report(&session, name, &status).await?),
         None => None,
@@ -252,13 +258,14 @@ fn is_isolated(relay: &RelayStatus, cluster: &ClusterStatus) -> bool {
     relay.unreachable_relay_count == relay.probed_relay_count && relay.probed_relay_count as usize > stopped_count
 }
 
-pub fn list_node_reports(status: &ClusterStatus) -> Vec<NodeReport> {
+pub fn list_node_reports(status: &ClusterStatus, distributors: &[RelayReport]) -> Vec<NodeReport> {
     let describe_relay = |relay: &RelayReport| NodeReport {
         role: "relay",
         address: relay.entry.contact.address,
         zone: relay.entry.zone.escape_debug().to_string(),
         state: match relay.status {
             Some(status) if status.is_draining => "draining",
+            Some(status) if status.is_stalled => "stalled",
             Some(relay_status) if is_isolated(&relay_status, status) => "isolated",
             Some(_) => "serving",
             None if relay.refusal.is_some() => "refused",
@@ -288,7 +295,11 @@ pub fn list_node_reports(status: &ClusterStatus) -> Vec<NodeReport> {
         viewer_count: None,
         call_count: None,
     };
-    status.relays.iter().map(describe_relay).chain(status.roster.iter().map(describe_roster_node)).collect()
+    let describe_distributor = |report| NodeReport { role: "distributor", call_count: None, ..describe_relay(report) };
+    (status.relays.iter().map(describe_relay))
+        .chain(status.roster.iter().map(describe_roster_node))
+        .chain(distributors.iter().map(describe_distributor))
+        .collect()
 }
 
 fn format_gateways(gateways: &[GatewayReport]) -> String {

@@ -38,9 +38,9 @@ pub enum Health {
     /// A gateway's TLS certificate has expired.
     CertificateExpired,
     Unresponsive,
-    /// A publisher has no fresh view of the roster.
+    /// A publisher or key distributor has no fresh view of the roster.
     Paused,
-    /// No relay takes a publisher's stream.
+    /// No relay takes the stream of a publisher or key distributor.
     Unreachable,
     /// A publisher is ready to take over its channel.
     Standby,

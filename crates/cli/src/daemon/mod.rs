@@ -1,5 +1,6 @@
-//! `relay`, `roster` and `gateway`: the process around a node, with its signals, logs, metrics and stored manifest.
+//! `relay`, `roster`, `distributor` and `gateway`: the process around a node, with its signals, logs, metrics and stored manifest.
 
+pub mod distributor;
 pub mod gateway;
 pub mod http;
 mod manifest;
@@ -8,14 +9,14 @@ pub mod relay;
 pub mod roster;
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context as _, Result};
 use blindrelay_client::store::{PrivateKey, Record};
-use blindrelay_net::get_now;
+use blindrelay_net::{Socket, get_now};
 use blindrelay_proto::{Contact, Identity, Manifest, ManifestId, Trust};
 use clap::Args;
 use signal_hook::consts::{SIGINT, SIGTERM};
@@ -33,12 +34,17 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 const VERSION_WARNING_INTERVAL: Duration = Duration::from_secs(60);
 const EXPIRY_WARNING_INTERVAL: Duration = Duration::from_secs(3600);
 
-/// The options that relays and roster nodes share.
+/// The option of a node that has a key and no credential.
+#[derive(Args)]
+pub struct NodeKeyOption {
+    /// This node's key
+    #[arg(long = "key", id = "key", value_name = "FILE", default_value = NODE_KEY_PATH)]
+    path: PathBuf,
+}
+
+/// The options that relays, roster nodes and key distributors share.
 #[derive(Args)]
 pub struct NodeOptions {
-    /// This node's key
-    #[arg(long, value_name = "FILE", default_value = NODE_KEY_PATH)]
-    key: PathBuf,
     /// The signed manifest; the node follows changes of the file, and replaces it when it receives a newer one
     #[arg(long, value_name = "FILE", default_value = MANIFEST_PATH)]
     manifest: PathBuf,
@@ -88,19 +94,38 @@ impl NodeSetup {
         let address = self.fixed_address.or_else(|| find_bind_address(&self.trust, &self.identity, self.find_contacts));
         address.is_some_and(|address| std::mem::replace(&mut self.bind_address, address) != address)
     }
+
+    fn bind_socket(&self) -> Result<Socket> {
+        Socket::bind(self.bind_address).with_context(|| format!("cannot listen on UDP {}", self.bind_address))
+    }
 }
 
 impl NodeOptions {
     /// Reads the node's files. `find_contacts` lists all addresses of the manifest's nodes of the role `role_name`.
-    fn load_setup(&self, role_name: &str, find_contacts: fn(&Manifest) -> Vec<Contact>) -> Result<NodeSetup> {
-        let PrivateKey(identity) = PrivateKey::load(&self.key)?;
-        let trust = load_node_trust(&self.manifest)?;
+    fn load_setup(
+        &self,
+        key: &NodeKeyOption,
+        role_name: &str,
+        find_contacts: fn(&Manifest) -> Vec<Contact>,
+    ) -> Result<NodeSetup> {
+        let PrivateKey(identity) = PrivateKey::load(&key.path)?;
+        self.create_setup(identity, &key.path, load_node_trust(&self.manifest)?, role_name, find_contacts)
+    }
+
+    /// Like [`load_setup`](Self::load_setup), for the `identity` that was read from `key_path`.
+    fn create_setup(
+        &self,
+        identity: Identity,
+        key_path: &Path,
+        trust: Trust,
+        role_name: &str,
+        find_contacts: fn(&Manifest) -> Vec<Contact>,
+    ) -> Result<NodeSetup> {
         let Some(listed_address) = find_bind_address(&trust, &identity, find_contacts) else {
             return Err(failure!(
                 InvalidInput,
-                "the manifest {:?} lists no {role_name} with the key {:?}",
-                self.manifest,
-                self.key
+                "the manifest {:?} lists no {role_name} with the key {key_path:?}",
+                self.manifest
             ));
         };
         let bind_address = self.listen.unwrap_or(listed_address);

@@ -8,7 +8,7 @@ use tracing::info;
 
 use super::manifest::refresh_trust;
 use super::metrics::{Health, Sample};
-use super::{Monitor, NodeOptions, NodeSetup, Service, StopReason};
+use super::{Monitor, NodeKeyOption, NodeOptions, NodeSetup, Service, StopReason};
 use crate::context::Context;
 
 /// The default limit of viewers for each worker thread.
@@ -16,6 +16,8 @@ pub const DEFAULT_VIEWERS_PER_THREAD: usize = 5000;
 
 #[derive(Args)]
 pub struct RelayOptions {
+    #[command(flatten)]
+    key: NodeKeyOption,
     #[command(flatten)]
     node: NodeOptions,
     /// The number of worker threads; use at most one for each core
@@ -111,9 +113,9 @@ fn start_service(options: &RelayOptions, setup: &NodeSetup) -> Result<RelayServi
 }
 
 pub fn run_relay(context: &Context, options: RelayOptions) -> Result<()> {
-    let mut setup = options
-        .node
-        .load_setup("relay", |manifest| manifest.relays.iter().flat_map(Reachable::list_contacts).collect())?;
+    let mut setup = options.node.load_setup(&options.key, "relay", |manifest| {
+        manifest.relays.iter().flat_map(Reachable::list_contacts).collect()
+    })?;
     // The file may be a backup, or lack a revocation that was pushed while the relay was down.
     setup.update_trust(refresh_trust(setup.trust.clone())?);
     let mut service = start_service(&options, &setup)?;

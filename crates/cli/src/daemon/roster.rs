@@ -19,7 +19,7 @@ use serde_json::json;
 use tracing::{error, info, warn};
 
 use super::metrics::{Health, Sample};
-use super::{Monitor, NodeOptions, NodeSetup, Service, StopReason};
+use super::{Monitor, NodeKeyOption, NodeOptions, NodeSetup, Service, StopReason};
 use crate::context::Context;
 
 /// The default path of the database.
@@ -34,6 +34,8 @@ const RESTORE_MESSAGE: &str = "a publisher has restored removals that this node 
 
 #[derive(Args)]
 pub struct RosterOptions {
+    #[command(flatten)]
+    key: NodeKeyOption,
     #[command(flatten)]
     node: NodeOptions,
     /// The database of subscribers; it is created if it does not exist
@@ -200,21 +202,17 @@ fn accept_data_loss(context: &Context, path: &Path) -> Result<()> {
     Ok(context.output.print_result(json!({ "database": path.display().to_string() }), text)?)
 }
 
-fn bind_socket(setup: &NodeSetup) -> Result<Socket> {
-    Socket::bind(setup.bind_address).with_context(|| format!("cannot listen on UDP {}", setup.bind_address))
-}
-
 pub fn run_roster(context: &Context, options: RosterOptions) -> Result<()> {
-    let mut setup = options
-        .node
-        .load_setup("roster node", |manifest| manifest.roster.iter().flat_map(Reachable::list_contacts).collect())?;
+    let mut setup = options.node.load_setup(&options.key, "roster node", |manifest| {
+        manifest.roster.iter().flat_map(Reachable::list_contacts).collect()
+    })?;
     if options.accept_data_loss {
-        prepare_database(&options.node.key, &options.database, &setup.trust)?;
+        prepare_database(&options.key.path, &options.database, &setup.trust)?;
         return accept_data_loss(context, &options.database);
     }
-    let socket = bind_socket(&setup)?;
+    let socket = setup.bind_socket()?;
     let mut monitor = Monitor::start(context, &options.node, &setup)?;
-    prepare_database(&options.node.key, &options.database, &setup.trust)?;
+    prepare_database(&options.key.path, &options.database, &setup.trust)?;
     let start_service = |setup: &NodeSetup, socket| {
         RosterService::start(setup.identity.clone(), setup.trust.clone(), socket, &options.database)
             .inspect(|_| info!(port = setup.bind_address.port(), "the roster node started"))
@@ -225,7 +223,7 @@ pub fn run_roster(context: &Context, options: RosterOptions) -> Result<()> {
         if service.stop().and(result)? == StopReason::Signal {
             return Ok(());
         }
-        service = start_service(&setup, bind_socket(&setup)?)?;
+        service = start_service(&setup, setup.bind_socket()?)?;
         monitor.attach_service(&service, &options.node, &setup);
     }
 }

@@ -6,8 +6,9 @@ use std::io;
 use std::net::SocketAddr;
 
 use blindrelay_client::store::Record;
+use blindrelay_proto::distribution::MAX_DISTRIBUTOR_COUNT;
 use blindrelay_proto::{
-    Contact, ExchangeKey, Gateway, HostName, NodeEndpoint, PublicIdentity, RelayEntry, RosterEntry,
+    Contact, DistributorEntry, ExchangeKey, Gateway, HostName, NodeEndpoint, PublicIdentity, RelayEntry, RosterEntry,
 };
 use url::{Host, Url};
 
@@ -35,6 +36,7 @@ pub type Resolver<'a> = &'a dyn Fn(&HostName) -> io::Result<Vec<SocketAddr>>;
 pub struct Hosts {
     pub relays: Vec<RelayEntry>,
     pub roster: Vec<RosterEntry>,
+    pub distributors: Vec<DistributorEntry>,
     pub bootstrap_names: Vec<HostName>,
 }
 
@@ -104,7 +106,7 @@ struct Parser<'a> {
     resolve_name: Resolver<'a>,
 }
 
-/// What a line says about a node of either role.
+/// What a line says about a node of any role.
 struct NodeLine {
     contact: Contact,
     alternatives: Vec<NodeEndpoint>,
@@ -132,11 +134,23 @@ impl Parser<'_> {
                 let NodeLine { contact, alternatives, identity, .. } = self.parse_node(&fields)?;
                 self.hosts.roster.push(RosterEntry { contact, alternatives, signing_key: identity.signing });
             }
+            "distributor" => self.add_distributor(&fields)?,
             _ => {
                 let role = quote_excerpt(role);
-                return Err(format!("the role {role} is not relay, roster or bootstrap; start a comment with #"));
+                return Err(format!(
+                    "the role {role} is not relay, roster, distributor or bootstrap; start a comment with #"
+                ));
             }
         }
+        Ok(())
+    }
+
+    fn add_distributor(&mut self, fields: &[&str]) -> Result<(), String> {
+        let NodeLine { contact, alternatives, identity, .. } = self.parse_node(fields)?;
+        if self.hosts.distributors.len() == MAX_DISTRIBUTOR_COUNT {
+            return Err(format!("more than {MAX_DISTRIBUTOR_COUNT} distributors are listed"));
+        }
+        self.hosts.distributors.push(DistributorEntry { contact, alternatives, signing_key: identity.signing });
         Ok(())
     }
 

@@ -10,6 +10,7 @@ use blindrelay_client::node::{PublisherConfig, PublisherEnd, PublisherEvent, Pub
 use blindrelay_client::{Error, OutgoingFrame, Publisher};
 use clap::Args;
 
+use super::distributor_warnings::DistributorWarnings;
 use super::publisher_metrics::PublisherMetrics;
 use super::session::{Client, STANDBY_STATE_NAME, SessionOptions, State, Update, run_session};
 use super::sink::Sink;
@@ -51,6 +52,7 @@ pub async fn publish_channel(context: &Context, options: PublishOptions) -> Resu
     let source = Source::open(&options.source, role, context.output)?;
     let expiry = credential.credential().expiry;
     let metrics = options.metrics.map(|address| PublisherMetrics::start(address, expiry)).transpose()?;
+    let distributor_warnings = DistributorWarnings::new(context.output, &credential.signer, &trust);
     let config = PublisherConfig { signer: credential.signer, trust, audit: None };
     let network = options.session.get_network_options();
     let publisher = match role {
@@ -62,6 +64,7 @@ pub async fn publish_channel(context: &Context, options: PublishOptions) -> Resu
     let client = PublishClient {
         publisher,
         metrics,
+        distributor_warnings,
         needs_vacancy,
         vacancy_deadline: Cell::new(None),
         live_since: OnceCell::new(),
@@ -73,6 +76,7 @@ pub async fn publish_channel(context: &Context, options: PublishOptions) -> Resu
 struct PublishClient {
     publisher: Publisher,
     metrics: Option<PublisherMetrics>,
+    distributor_warnings: DistributorWarnings,
     /// Whether the command fails instead of replacing another publisher.
     needs_vacancy: bool,
     /// Is set while the roster reports no vacancy.
@@ -152,8 +156,9 @@ impl Client for PublishClient {
             self.publisher.close().await;
         }
         // The calls fail only once the publisher has ended, which the session reports.
+        let Ok(status) = self.publisher.get_status().await else { return };
+        self.distributor_warnings.check_audience(&status);
         if let Some(metrics) = &self.metrics
-            && let Ok(status) = self.publisher.get_status().await
             && let Ok(counters) = self.publisher.get_counters().await
         {
             metrics.update_sample(&status, counters, totals);

@@ -75,6 +75,7 @@ impl PublisherMetrics {
             },
             gauges: vec![
                 ("credential_expiry_timestamp_seconds", "When the credential expires", self.credential_expiry.0),
+                ("distributors", "Key distributors that pass the publisher's keys on", status.distributor_count as u64),
                 (
                     "audience",
                     "Viewers' sessions, including those that ended without notice",

@@ -21,9 +21,10 @@ struct Prometheus {
 impl Prometheus {
     fn start(cluster: &Cluster, publisher_port: &Port, gateway_port: &Port) -> Self {
         let list_targets = |nodes: &[Node]| nodes.iter().map(|node| node.address.to_string()).collect();
-        let jobs: [(_, Vec<_>); 4] = [
+        let jobs: [(_, Vec<_>); 5] = [
             ("blindrelay-relay", list_targets(&cluster.relays)),
             ("blindrelay-roster", list_targets(&cluster.roster)),
+            ("blindrelay-distributor", list_targets(&cluster.distributors)),
             ("blindrelay-gateway", vec![format!("127.0.0.1:{}", gateway_port.number)]),
             ("blindrelay-publisher", vec![format!("127.0.0.1:{}", publisher_port.number)]),
         ];
@@ -99,6 +100,7 @@ fn every_query_has_data_and_each_failure_fires_its_alert() {
         return;
     }
     let mut cluster = Cluster::start(3, 3);
+    cluster.add_distributor();
     Process::spawn(cluster.create_command("promtool", "check config prometheus.yml").current_dir(DEPLOY_DIRECTORY))
         .assert_exit(0);
     let [input_port, metrics_port, gateway_port, gateway_metrics_port] = [(); 4].map(|()| Port::reserve());
@@ -115,9 +117,9 @@ fn every_query_has_data_and_each_failure_fires_its_alert() {
     let gateway = start_gateway(&cluster, &gateway_port, &gateway_metrics_port);
     let prometheus = Prometheus::start(&cluster, &metrics_port, &gateway_metrics_port);
     list_rule_metrics().iter().for_each(|name| prometheus.wait_for_data(name));
-    prometheus.wait_for_data("count(blindrelay_serving == 1) == 8");
+    prometheus.wait_for_data("count(blindrelay_serving == 1) == 9");
     // `increase` misses the first event of a counter that does not start at 0.
-    prometheus.wait_for_data("count(blindrelay_events_total{reason=~'socket_(send|receive)_buffer_full'}) == 16");
+    prometheus.wait_for_data("count(blindrelay_events_total{reason=~'socket_(send|receive)_buffer_full'}) == 18");
     prometheus.wait_for_alerts(&[]);
     assert_eq!(fetch_path(metrics_port.number, "/health"), (200, "serving\n".to_owned()));
 
@@ -137,9 +139,11 @@ fn every_query_has_data_and_each_failure_fires_its_alert() {
         "RosterNodeDown",
         "RosterMajorityLost",
         "GatewayDown",
+        "DistributorDown",
         "BroadcastInterrupted",
     ]);
     assert_eq!(fetch_path(metrics_port.number, "/health"), (503, "paused\n".to_owned()));
+    assert_eq!(cluster.distributors[0].fetch_path("/health"), (503, "paused\n".to_owned()));
 }
 
 #[test]

@@ -184,7 +184,7 @@ fn link_holds_the_ticket_in_its_fragment_and_plays() {
     let cluster = Cluster::start(1, 1);
     cluster.assert_failure("subscriber add ada@example.org --channel news --link http://example.org/", 2, "https://");
     let link = cluster.run_command("subscriber add ada@example.org --channel news --link https://example.org/watch");
-    assert!(link.starts_with("https://example.org/watch#blindrelay-ticket-2-"), "{link}");
+    assert!(link.starts_with("https://example.org/watch#blindrelay-ticket-3-"), "{link}");
     let _publisher = cluster.start_publisher("");
     let utf16 = format!("\u{feff}Grüße\r\n{link}\r\n> {link}");
     cluster.write_file("ada.txt", utf16.encode_utf16().flat_map(u16::to_le_bytes).collect::<Vec<_>>());

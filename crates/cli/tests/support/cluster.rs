@@ -57,6 +57,7 @@ impl Node {
 pub struct Cluster {
     pub relays: Vec<Node>,
     pub roster: Vec<Node>,
+    pub distributors: Vec<Node>,
     workspace: Workspace,
 }
 
@@ -84,7 +85,7 @@ impl Cluster {
 
     /// Creates the files of a cluster.
     pub fn with_nodes(relays: Vec<Node>, roster: Vec<Node>) -> Self {
-        let cluster = Self { relays, roster, workspace: Workspace::new() };
+        let cluster = Self { relays, roster, distributors: Vec::new(), workspace: Workspace::new() };
         cluster.write_hosts();
         for arguments in [
             "organization create",
@@ -100,8 +101,23 @@ impl Cluster {
         cluster
     }
 
+    /// Issues the credential `keys-INDEX`, adds its distributor to the running cluster, and pushes the manifest.
+    pub fn add_distributor(&mut self) {
+        let name = format!("keys-{}", self.distributors.len());
+        let result = self.run_json(&format!("credential create distributor --name {name}"));
+        let public_key = result["public_key"].as_str().unwrap().to_owned();
+        let node = Node { public_key, ..Node::new("distributor", Ipv4Addr::LOCALHOST.into()) };
+        node.workspace.write_file("distributor.key", self.read_file(&format!("{name}.key")));
+        self.distributors.push(node);
+        self.write_hosts();
+        self.run_command("manifest sign hosts.txt");
+        self.copy_manifest(self.distributors.last().unwrap());
+        self.distributors.last_mut().unwrap().start_process("");
+        self.run_command("manifest push");
+    }
+
     pub fn iter_nodes(&self) -> impl Iterator<Item = &Node> {
-        self.relays.iter().chain(&self.roster)
+        self.relays.iter().chain(&self.roster).chain(&self.distributors)
     }
 
     pub fn write_hosts(&self) {

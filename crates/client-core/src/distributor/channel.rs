@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use blindrelay_e2ee::{DistributorReport, HandshakeJob, HandshakeResult, KeyStreamSender, Offer};
 use blindrelay_proto::distribution::ClaimKey;
 use blindrelay_proto::time::find_earliest;
+use blindrelay_proto::timeouts::VIEW_LEASE;
 use blindrelay_proto::{
     Counters, Delegated, DistributorId, Entropy, Instant, Node, Now, Outbox, StreamHeader, StreamId, Trust,
 };
@@ -13,7 +14,7 @@ use blindrelay_session::LinkRole;
 use blindrelay_session::message::{Admission, Message};
 use blindrelay_transport::{Endpoint, EndpointConfig};
 
-use super::config::{ChannelStatus, DistributorConfig};
+use super::config::{ChannelFault, ChannelStatus, DistributorConfig};
 use crate::publisher::{Broadcast, Ingest};
 use crate::relay_connection::{ConnectionEvent, Membership, RANKED_POLICY, RelayConnection};
 
@@ -35,6 +36,10 @@ pub struct Channel {
     broadcast: Option<Broadcast<KeyStreamSender>>,
     /// The highest incarnation number that a relay has announced.
     announced_number: u64,
+    /// When the newest incarnation started.
+    started_at: Instant,
+    /// The admissions of the incarnations that have ended.
+    past_admission_count: u64,
     ingest: Ingest,
 }
 
@@ -70,6 +75,8 @@ impl Channel {
             observer,
             broadcast: None,
             announced_number: 0,
+            started_at: now.instant,
+            past_admission_count: 0,
             ingest: Ingest::default(),
         };
         channel.start_incarnation(now);
@@ -84,6 +91,7 @@ impl Channel {
             let remainder = u64::from(u32::from_be_bytes(id_bytes)) % INCARNATION_STEP;
             let number = step_count.saturating_mul(INCARNATION_STEP).saturating_add(remainder);
             tracing::info!(channel = %self.id, incarnation = number, "started a key stream");
+            self.started_at = now.instant;
             let mut sender = KeyStreamSender::new(now, self.id, distributor, number, self.entropy.fork());
             if let Some(key_log) = self.config.audit.clone() {
                 sender.set_key_log(key_log);
@@ -109,6 +117,7 @@ impl Channel {
             tracing::warn!(channel = %self.id, "another instance of this distributor has replaced its key stream");
             connection.endpoint.counters_mut().increment("key_stream_superseded");
             connection.endpoint.counters_mut().merge(broadcast.sender.distributor.counters());
+            self.past_admission_count += broadcast.sender.distributor.get_stats().admission_count;
             self.announced_number = header.incarnation.number;
             let (trust, claim_key) = (connection.trust.clone(), self.claim_key.clone());
             let observer = RosterObserver::new(trust, signer, self.id, claim_key, &mut self.entropy);
@@ -154,13 +163,30 @@ impl Channel {
 
     pub fn get_status(&self, now: Now) -> ChannelStatus {
         let distributor = self.broadcast.as_ref().map(|broadcast| &broadcast.sender.distributor);
+        let roster_view_age = distributor.and_then(|distributor| distributor.get_view_age(now));
+        let fault = if distributor.is_none() || now.instant < self.started_at + VIEW_LEASE {
+            None
+        } else if roster_view_age.is_none_or(|age| age >= VIEW_LEASE) {
+            Some(ChannelFault::NoRoster)
+        } else {
+            self.ingest
+                .last_served_at()
+                .is_none_or(|time| now.instant >= time + VIEW_LEASE)
+                .then_some(ChannelFault::NoRelay)
+        };
         ChannelStatus {
             channel: self.id,
             relay: self.connection.get_address(self.ingest.link()),
             audience: distributor.map(|distributor| distributor.get_stats()).unwrap_or_default(),
             admission_delay: distributor.map(|distributor| distributor.get_admission_delay(now)).unwrap_or_default(),
-            roster_view_age: distributor.and_then(|distributor| distributor.get_view_age(now)),
+            roster_view_age,
+            fault,
         }
+    }
+
+    pub fn count_admissions(&self) -> u64 {
+        let stats = self.broadcast.as_ref().map(|broadcast| broadcast.sender.distributor.get_stats());
+        self.past_admission_count + stats.map_or(0, |stats| stats.admission_count)
     }
 
     pub fn add_counters(&self, counters: &mut Counters) {

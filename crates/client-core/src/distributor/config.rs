@@ -24,6 +24,16 @@ impl DistributorConfig {
     }
 }
 
+/// Why a key distributor cannot pass a channel's keys on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[non_exhaustive]
+pub enum ChannelFault {
+    /// No relay has taken the key stream for 2.5 s.
+    NoRelay,
+    /// No majority of the roster has answered for 2.5 s.
+    NoRoster,
+}
+
 /// A key distributor's gauges and totals of one channel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[non_exhaustive]
@@ -38,4 +48,6 @@ pub struct ChannelStatus {
     pub admission_delay: Duration,
     /// The age of the newest answer of a roster majority. Without a new one, no share is released.
     pub roster_view_age: Option<Duration>,
+    /// `None` while the channel is served, and while another instance of this distributor serves it.
+    pub fault: Option<ChannelFault>,
 }

@@ -2,6 +2,7 @@
 
 mod channel;
 mod config;
+mod monitors;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -9,11 +10,13 @@ use std::time::Duration;
 
 use blindrelay_e2ee::{AcceptedSender, HandshakeJob, HandshakeResult};
 use blindrelay_proto::time::find_earliest;
-use blindrelay_proto::{Counters, Entropy, Instant, Node, Now, Outbox, Trust};
+use blindrelay_proto::{Counters, Entropy, Instant, ManifestId, Node, Now, Outbox, StreamId, Trust};
+use blindrelay_session::MessageEndpoint;
+use blindrelay_session::message::Message;
 use blindrelay_transport::{Endpoint, EndpointConfig, Event, Flow, LinkId, RateLimit, get_steering};
 
 use self::channel::Channel;
-pub use self::config::{ChannelStatus, DistributorConfig};
+pub use self::config::{ChannelFault, ChannelStatus, DistributorConfig};
 
 /// A channel's sessions are erased once no publisher has had a link for this long.
 const CHANNEL_TIMEOUT: Duration = Duration::from_secs(600);
@@ -36,8 +39,13 @@ pub struct DistributorNode {
     /// Accepts the links of publishers. Its steering byte is 0.
     listener: Endpoint,
     senders: BTreeMap<LinkId, Sender>,
+    /// The links of administrators and monitors, each with the channel that it asks about.
+    monitors: BTreeMap<LinkId, StreamId>,
     /// By the steering byte of their own links.
     channels: BTreeMap<u8, Channel>,
+    stored_manifest: ManifestId,
+    /// The admissions of the channels that were erased.
+    past_admission_count: u64,
 }
 
 impl DistributorNode {
@@ -46,7 +54,16 @@ impl DistributorNode {
         let identity = Some(config.signer.identity.clone());
         let endpoint_config = EndpointConfig { identity, max_link_count: MAX_LINK_COUNT, ..EndpointConfig::default() };
         let listener = Endpoint::new(endpoint_config, entropy.fork());
-        Self { config, entropy, listener, senders: BTreeMap::new(), channels: BTreeMap::new() }
+        Self {
+            config,
+            entropy,
+            listener,
+            senders: BTreeMap::new(),
+            monitors: BTreeMap::new(),
+            channels: BTreeMap::new(),
+            stored_manifest: ManifestId::default(),
+            past_admission_count: 0,
+        }
     }
 
     /// Returns a viewer's handshake, for the driver to run on another thread.
@@ -71,6 +88,16 @@ impl DistributorNode {
         self.senders.len()
     }
 
+    /// Returns the number of admissions since the start, on all channels.
+    pub fn count_admissions(&self) -> u64 {
+        self.past_admission_count + self.channels.values().map(Channel::count_admissions).sum::<u64>()
+    }
+
+    /// Records that the next start would load the manifests `id`. A push is confirmed only after that.
+    pub fn set_stored_manifest(&mut self, id: ManifestId) {
+        self.stored_manifest = id;
+    }
+
     /// Returns the counts of dropped input by reason.
     pub fn counters(&self) -> Counters {
         let mut counters = self.listener.counters().clone();
@@ -86,21 +113,31 @@ impl DistributorNode {
                         self.close_link(link, reason);
                     }
                 }
-                Event::Closed { link } => _ = self.senders.remove(&link),
+                Event::Closed { link } => self.remove_link(link),
                 Event::Accepted { .. } | Event::Connected { .. } | Event::Datagram { .. } => {}
             }
         }
     }
 
     fn close_link(&mut self, link: LinkId, reason: &'static str) {
-        tracing::debug!(reason, "closed a publisher's link");
+        tracing::debug!(reason, "closed a link");
         self.listener.counters_mut().increment(reason);
         self.listener.close(link);
+        self.remove_link(link);
+    }
+
+    fn remove_link(&mut self, link: LinkId) {
         self.senders.remove(&link);
+        self.monitors.remove(&link);
     }
 
     fn handle_message(&mut self, now: Now, link: LinkId, payload: &[u8]) -> Result<(), &'static str> {
-        let Some(sender) = self.senders.get_mut(&link) else { return self.handle_hello(now, link, payload) };
+        let Some(sender) = self.senders.get_mut(&link) else {
+            return match self.listener.decode_message(payload).ok_or("unexpected_message")? {
+                Message::OfferHello(hello) => self.handle_hello(now, link, &hello),
+                message => self.handle_monitor_message(now, link, message),
+            };
+        };
         let offer = sender.accepted.session.open_offer(payload).ok_or("invalid_offer")?;
         self.config.trust.verify_credential(&sender.accepted.credential, now.wall).map_err(|_| "refused_untrusted")?;
         if !sender.offer_limit.consume_token(now.instant, MAX_OFFER_RATE) {
@@ -128,7 +165,7 @@ impl DistributorNode {
             let (config, claim_key) = (self.config.clone(), accepted.claim_key.clone());
             let channel = Channel::new(now, config, accepted.channel, claim_key, steering, self.entropy.fork());
             if let Some(replaced) = self.channels.insert(steering, channel) {
-                replaced.add_counters(self.listener.counters_mut());
+                self.retire_channel(&replaced);
             }
         }
         tracing::info!(channel = %accepted.channel, "a publisher has linked");
@@ -168,10 +205,17 @@ impl DistributorNode {
         for sender in self.senders.values() {
             self.channels.entry(sender.steering).and_modify(|channel| channel.last_linked_at = now.instant);
         }
-        for (_, channel) in self.channels.extract_if(.., |_, it| now.instant >= it.last_linked_at + CHANNEL_TIMEOUT) {
+        let expired = self.channels.extract_if(.., |_, it| now.instant >= it.last_linked_at + CHANNEL_TIMEOUT);
+        for (_, channel) in Vec::from_iter(expired) {
             tracing::info!(channel = %channel.id, "erased the sessions of a channel without a publisher");
-            channel.add_counters(self.listener.counters_mut());
+            self.retire_channel(&channel);
         }
+    }
+
+    /// Keeps the totals of `channel`, which has been removed.
+    fn retire_channel(&mut self, channel: &Channel) {
+        channel.add_counters(self.listener.counters_mut());
+        self.past_admission_count += channel.count_admissions();
     }
 }
 

@@ -5,6 +5,8 @@ use std::time::Duration;
 use blindrelay_e2ee::{BroadcastSender, DistributorReport, OfferHandshake, OfferSession};
 use blindrelay_proto::distribution::ShareLabel;
 use blindrelay_proto::{DistributorEntry, DistributorId, Entropy, Instant, Now, Reachable, Signer, Trust};
+use blindrelay_session::MessageEndpoint;
+use blindrelay_session::message::Message;
 use blindrelay_transport::{Endpoint, Event, Flow, LinkId};
 
 /// A restarted distributor is silent on its old link, which is replaced after this much silence plus a round trip.
@@ -79,7 +81,7 @@ impl DistributorLinks {
                 let binding = endpoint.get_channel_binding(link)?;
                 let (handshake, hello) =
                     OfferHandshake::start(now, signer, &peer.entry.contact.key, &binding, entropy)?;
-                endpoint.send_message(link, Flow::Control, hello);
+                endpoint.send(link, &Message::OfferHello(hello));
                 Some(State::Handshaking(handshake))
             }
             (Event::Message { payload, .. }, State::Open(session, _)) => match session.open_report(payload) {

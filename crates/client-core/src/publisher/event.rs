@@ -7,6 +7,13 @@ use blindrelay_e2ee::SenderStats;
 use blindrelay_proto::TrustError;
 use blindrelay_roster::Refusal as RosterRefusal;
 
+/// After a restart, this many viewers need about 3 s for their handshakes on an uplink of 5 Mbit/s.
+const MAX_EMBEDDED_SESSION_COUNT: usize = 2000;
+/// The bound of P5 on a join.
+const MAX_ADMISSION_DELAY: Duration = Duration::from_secs(3);
+/// Fewer joiners wait for the roster or a relay, and not for room on the uplink.
+const MIN_QUEUED_HANDSHAKE_COUNT: usize = 100;
+
 /// Why a publisher has stopped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]
@@ -119,4 +126,34 @@ pub struct PublisherStatus {
     pub admission_delay: Duration,
     /// The age of the newest answer of a roster majority. The publisher pauses at 2.5 s.
     pub roster_view_age: Option<Duration>,
+}
+
+impl PublisherStatus {
+    /// Returns whether the publisher admits more viewers itself than can join, or return after a restart, within 3 s.
+    pub fn needs_distributors(&self) -> bool {
+        let SenderStats { session_count, unconfirmed_count, pending_handshake_count, .. } = self.audience;
+        let total_count = session_count + unconfirmed_count + pending_handshake_count;
+        total_count > MAX_EMBEDDED_SESSION_COUNT
+            || (self.state == PublisherState::Live
+                && self.admission_delay > MAX_ADMISSION_DELAY
+                && total_count >= MIN_QUEUED_HANDSHAKE_COUNT)
+    }
+}
+
+#[test]
+fn large_or_queued_audience_needs_distributors() {
+    for (session_count, delay_s, expected) in [(2000, 0, false), (2001, 0, true), (500, 4, true), (5, 4, false)] {
+        let mut status = PublisherStatus {
+            state: PublisherState::Live,
+            input: InputStats::default(),
+            sent_byte_count: 0,
+            uplink: None,
+            audience: SenderStats::default(),
+            distributor_count: 0,
+            admission_delay: Duration::from_secs(delay_s),
+            roster_view_age: None,
+        };
+        status.audience.session_count = session_count;
+        assert_eq!(status.needs_distributors(), expected, "{status:?}");
+    }
 }

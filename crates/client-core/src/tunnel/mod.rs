@@ -169,6 +169,8 @@ impl TunnelRouter {
         self.manifest_id = trust.manifest_id();
         self.directory.clear();
         self.add_nodes(&manifest.relays, true);
+        // Key distributors take the carrier of the relays, since no majority of them matters.
+        self.add_nodes(&manifest.distributors, true);
         self.add_nodes(&manifest.roster, false);
         self.roster_fallbacks = manifest.roster.iter().map(|_| Fallback::default()).collect();
     }

@@ -18,7 +18,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use blindrelay_net::get_now;
-use blindrelay_proto::{Bootstrap, Role, Signer, StreamId, Trust, TrustError, UnixTime};
+use blindrelay_proto::{Bootstrap, ChannelRoot, RelayEntry, Role, Signer, StreamId, Trust, TrustError, UnixTime};
 use blindrelay_roster::DEFAULT_REQUEST_TIMEOUT;
 pub use blindrelay_roster::register::SuspensionState;
 pub use blindrelay_roster::{
@@ -45,7 +45,7 @@ pub use self::channel::store::{ListStore, StoredList, UpdateOptions};
 pub use self::channel::sync_plan::{SyncChanges, SyncPlan, SyncPolicy, plan_sync};
 pub use self::channel::validity::{EntryState, ListedState};
 pub use self::relay_probe::RelayReport;
-use self::relay_probe::{ProbeConfig, RelayProbe};
+use self::relay_probe::{ProbeConfig, RelayProbe, list_distributors, list_relays};
 use self::roster::RosterClient;
 pub use self::roster::{Holders, combine_states};
 pub use self::subscribers::IssuedTickets;
@@ -127,6 +127,7 @@ pub struct Admin {
     signer: Signer,
     /// `None` for a monitor.
     name_key: Option<Zeroizing<[u8; 32]>>,
+    channel_root: Option<ChannelRoot>,
     trust: Trust,
     timeout: Duration,
     roster: RosterClient,
@@ -136,13 +137,21 @@ pub struct Admin {
 impl Admin {
     /// Checks `credential` against `trust`, and starts to connect to the roster in its manifest.
     pub fn start(credential: CredentialFile, trust: Trust) -> Result<Self, AdminError> {
-        let CredentialFile { signer, name_key, .. } = credential;
+        let CredentialFile { signer, name_key, channel_root, .. } = credential;
         let role = trust.verify_credential(&signer.credential, get_now().wall).map_err(AdminError::Untrusted)?.role;
         if !matches!((role, &name_key), (Role::Administrator, Some(_)) | (Role::Monitor, None)) {
             return Err(AdminError::Untrusted(TrustError::Unauthorized));
         }
         let roster = RosterClient::start(trust.clone(), signer.clone())?;
-        Ok(Self { signer, name_key, trust, timeout: DEFAULT_REQUEST_TIMEOUT, roster, aliases: Mutex::default() })
+        Ok(Self {
+            signer,
+            name_key,
+            channel_root,
+            trust,
+            timeout: DEFAULT_REQUEST_TIMEOUT,
+            roster,
+            aliases: Mutex::default(),
+        })
     }
 
     /// Sets how long an operation may make no progress before it fails. The default is 10 s.
@@ -172,13 +181,21 @@ impl Admin {
         self.lock_aliases().add_channel_name(self.trust.organization(), name)
     }
 
-    /// Asks every node of the newest manifest for its state and about `channel`. It changes nothing on any node.
+    /// Asks every relay and roster node of the newest manifest for its state and about `channel`. It changes nothing on any node.
     /// A node that does not answer has no status.
     pub async fn get_status(&self, channel: Option<StreamId>) -> Result<ClusterStatus, AdminError> {
         let trust = self.get_newest_trust();
-        let (relays, roster) =
-            tokio::join!(self.probe_relays(trust, channel, false), self.roster.get_status(self.timeout, channel));
+        let (relays, roster) = tokio::join!(
+            self.probe_nodes(list_relays, trust, channel, false),
+            self.roster.get_status(self.timeout, channel)
+        );
         Ok(ClusterStatus { relays: relays?, roster: roster? })
+    }
+
+    /// Like [`get_status`](Self::get_status), for the key distributors that are not revoked. They answer as relays do,
+    /// and count their sessions as viewers.
+    pub async fn get_distributor_status(&self, channel: Option<StreamId>) -> Result<Vec<RelayReport>, AdminError> {
+        Ok(self.probe_nodes(list_distributors, self.get_newest_trust(), channel, false).await?)
     }
 
     /// Returns for each roster node whether it answers, and serves after the latest roster change of [`trust`](Self::trust).
@@ -193,13 +210,21 @@ impl Admin {
         Ok(reports.iter().map(|report| report.status.is_some_and(has_committed)).collect())
     }
 
-    /// Gives the manifest of [`trust`](Self::trust) to every node that it lists. Returns their states afterwards.
+    /// Gives the manifest of [`trust`](Self::trust) to its relays and roster nodes. Returns their states afterwards.
     /// A node has confirmed it if its `manifest` and `stored_manifest` equal [`Trust::manifest_id`].
     pub async fn push_manifest(&self) -> Result<ClusterStatus, AdminError> {
         self.get_name_key()?;
-        let (relays, roster) =
-            tokio::join!(self.probe_relays(self.trust.clone(), None, true), self.roster.push_manifests(self.timeout));
+        let (relays, roster) = tokio::join!(
+            self.probe_nodes(list_relays, self.trust.clone(), None, true),
+            self.roster.push_manifests(self.timeout)
+        );
         Ok(ClusterStatus { relays: relays?, roster: roster? })
+    }
+
+    /// Like [`push_manifest`](Self::push_manifest), for the key distributors. They also fetch it from the other nodes.
+    pub async fn push_manifest_to_distributors(&self) -> Result<Vec<RelayReport>, AdminError> {
+        self.get_name_key()?;
+        Ok(self.probe_nodes(list_distributors, self.trust.clone(), None, true).await?)
     }
 
     /// Returns whether a majority of the roster has stored every revocation that this client knows.
@@ -218,22 +243,30 @@ impl Admin {
         if has_majority(&reports) || trust.list_revoked_keys().all(|key| applied.revoked.contains(key)) {
             return Ok(true);
         }
-        if local.relays != applied.relays || local.roster != applied.roster {
+        if local.relays != applied.relays
+            || local.roster != applied.roster
+            || local.distributors != applied.distributors
+        {
             return Ok(false);
         }
         Ok(has_majority(&self.roster.push_manifests(self.timeout).await?))
     }
 
-    async fn probe_relays(
+    async fn probe_nodes(
         &self,
+        list_nodes: fn(&Trust) -> Vec<RelayEntry>,
         trust: Trust,
         channel: Option<StreamId>,
         is_pushing: bool,
     ) -> Result<Vec<RelayReport>, Error> {
-        // This names the relays' gateways to the driver.
-        let relays = trust.manifest().into_iter().flat_map(|manifest| &manifest.relays).map(Into::into).collect();
+        // This names the nodes' gateways to the driver.
+        let relays = Vec::from_iter(list_nodes(&trust).iter().map(Into::into));
+        if relays.is_empty() {
+            return Ok(Vec::new());
+        }
         let bootstrap = Bootstrap { relays, names: Vec::new() };
         let config = ProbeConfig {
+            list_nodes,
             trust,
             signer: self.signer.clone(),
             stream: channel.unwrap_or(StreamId([0; 16])),

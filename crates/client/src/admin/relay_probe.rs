@@ -1,4 +1,4 @@
-//! Asks every worker of every relay for its status, and optionally gives relays a newer manifest.
+//! Asks every worker of every relay, or every key distributor, for its status, and optionally gives it a newer manifest.
 //!
 //! Relays fetch manifests from each other, so a push sends a long manifest to only a few of them at a time. Most
 //! have it before their turn comes.
@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{
-    Entropy, ExchangeKey, Instant, ManifestId, Node, Now, Outbox, Reachable, RelayEntry, Signer, StreamId, Trust,
+    DistributorEntry, Entropy, ExchangeKey, Instant, ManifestId, Node, Now, Outbox, Reachable, RelayEntry, Signer,
+    StreamId, Trust,
 };
 use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::{Admission, Message, Refusal, RelayStatus};
@@ -56,8 +57,22 @@ pub(super) struct ProbeFinished;
 
 impl QueuedEvent for ProbeFinished {}
 
+pub(super) fn list_relays(trust: &Trust) -> Vec<RelayEntry> {
+    trust.manifest().map(|manifest| manifest.relays.clone()).unwrap_or_default()
+}
+
+pub(super) fn list_distributors(trust: &Trust) -> Vec<RelayEntry> {
+    let convert_entry = |entry: &DistributorEntry| RelayEntry {
+        alternatives: entry.alternatives.clone(),
+        ..RelayEntry::new(entry.contact, entry.signing_key, String::new())
+    };
+    trust.list_distributors().map(convert_entry).collect()
+}
+
 /// What a [`RelayProbe`] does.
 pub(super) struct ProbeConfig {
+    /// [`list_relays`] or [`list_distributors`].
+    pub list_nodes: fn(&Trust) -> Vec<RelayEntry>,
     pub trust: Trust,
     pub signer: Signer,
     /// The stream that relays report on.
@@ -125,18 +140,20 @@ impl RelayProbe {
 
     /// Returns the answers so far, in the order of the manifest.
     pub fn list_reports(&self) -> Vec<RelayReport> {
-        let relays = self.config.trust.manifest().into_iter().flat_map(|manifest| &manifest.relays);
-        relays.filter_map(|relay| self.reports.get(&relay.contact.key).cloned()).collect()
+        (self.config.list_nodes)(self.trust())
+            .iter()
+            .filter_map(|relay| self.reports.get(&relay.contact.key).cloned())
+            .collect()
     }
 
     /// Makes the reports and queries match the relays of the manifest.
     fn update_targets(&mut self) {
         let mut previous_reports = std::mem::take(&mut self.reports);
-        for entry in self.config.trust.manifest().into_iter().flat_map(|manifest| &manifest.relays) {
+        for entry in (self.config.list_nodes)(self.trust()) {
             let relay = entry.contact.key;
-            let report = previous_reports.remove(&relay).filter(|report| report.entry == *entry).unwrap_or_else(|| {
+            let report = previous_reports.remove(&relay).filter(|report| report.entry == entry).unwrap_or_else(|| {
                 self.waiting_targets.push_back(Target { relay, worker_index: 0 });
-                RelayReport { entry: entry.clone(), status: None, refusal: None, viewers: ViewerSample::default() }
+                RelayReport { entry, status: None, refusal: None, viewers: ViewerSample::default() }
             });
             self.reports.insert(relay, report);
         }

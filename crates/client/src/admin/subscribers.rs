@@ -208,6 +208,7 @@ impl Admin {
             trust: self.get_newest_trust(),
             roster_manifest: self.roster.get_received_manifest().await?,
             channel,
+            channel_secret: self.channel_root.as_ref().map(|root| root.derive_channel_secret(&channel)),
             expiry,
         };
         let registers = issued.iter().map(|&(id, next_serial)| {

@@ -2,8 +2,8 @@
 
 use blindrelay_net::job_pool::map_in_parallel;
 use blindrelay_proto::{
-    Bootstrap, Entropy, Identity, Manifest, PublicIdentity, Serial, Signer, StreamId, SubscriberId, Ticket, TicketFile,
-    Trust, UnixTime,
+    Bootstrap, ChannelSecret, Entropy, Identity, Manifest, PublicIdentity, Serial, Signer, StoredChannelSecret,
+    StreamId, SubscriberId, Ticket, TicketFile, Trust, UnixTime,
 };
 use tokio::sync::oneshot;
 
@@ -40,6 +40,7 @@ pub(super) struct Batch {
     /// The manifest in service, if it may differ from that of `trust`.
     pub roster_manifest: Option<Manifest>,
     pub channel: StreamId,
+    pub channel_secret: Option<ChannelSecret>,
     pub expiry: UnixTime,
     /// `None` for a subscriber who gets no ticket.
     pub requests: Vec<Option<TicketRequest>>,
@@ -79,12 +80,18 @@ impl Batch {
             }
         };
         let ticket = Ticket { channel: self.channel, subscriber, serial, expiry: self.expiry, identity: public_key };
+        let channel_secret = self.channel_secret.as_ref().and_then(|secret| match identity {
+            Some(_) => Some(StoredChannelSecret::Plain(secret.clone())),
+            None => {
+                secret.seal(&self.channel, &self.signer.identity, &public_key.exchange).map(StoredChannelSecret::Sealed)
+            }
+        });
         TicketFile {
             organization: *self.trust.organization(),
             bootstrap,
             ticket: self.signer.sign(ticket),
             identity,
-            channel_secret: None,
+            channel_secret: channel_secret.unwrap_or_default(),
         }
     }
 }

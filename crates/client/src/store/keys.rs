@@ -1,12 +1,13 @@
 //! Keys and credentials, as they are stored.
 
 use blindrelay_proto::{
-    Credential, Entropy, Identity, Manifest, PublicIdentity, Role, Signer, StreamId, UnixTime, VerifyingKey,
+    ChannelRoot, Credential, Entropy, Identity, Manifest, PublicIdentity, Role, Signer, StreamId, UnixTime,
+    VerifyingKey, codec,
 };
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use super::{Kind, ListKey, ManifestFile, Record};
+use super::{FormatError, Kind, ListKey, ManifestFile, Record};
 use crate::names::normalize_channel_name;
 
 /// The secrets of an organization.
@@ -40,10 +41,16 @@ impl OrganizationKey {
 
     /// Issues a credential for a new identity.
     pub fn issue_credential(&self, role: Role, expiry: UnixTime, entropy: &mut Entropy) -> CredentialFile {
+        let channel_root = ChannelRoot::derive(&self.identity);
+        let mut signer = Signer::issue(&self.identity, Identity::generate(entropy), role, expiry);
+        if let Role::Publisher(channel) = role {
+            signer.channel_secret = Some(channel_root.derive_channel_secret(&channel));
+        }
         CredentialFile {
             organization: self.public_key(),
-            signer: Signer::issue(&self.identity, Identity::generate(entropy), role, expiry),
+            signer,
             name_key: (role == Role::Administrator).then(|| self.name_key.clone()),
+            channel_root: (role == Role::Administrator).then_some(channel_root),
         }
     }
 
@@ -77,7 +84,7 @@ impl Record for PublicIdentity {
     const KIND: Kind = Kind::PublicKey;
 }
 
-/// The credential and secrets of an administrator, a publisher or a reporter.
+/// The credential and secrets of an administrator, publisher, reporter, monitor or key distributor.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct CredentialFile {
     /// The organization that signed the credential.
@@ -86,10 +93,21 @@ pub struct CredentialFile {
     pub signer: Signer,
     /// [`OrganizationKey::name_key`], for administrators only.
     pub name_key: Option<Zeroizing<[u8; 32]>>,
+    /// Gives each ticket its channel's secret. Only administrators have it, from format version 3 on.
+    pub channel_root: Option<ChannelRoot>,
 }
 
 impl Record for CredentialFile {
     const KIND: Kind = Kind::Credential;
+
+    fn decode_body(_kind: Kind, version: u32, body: &[u8]) -> Result<Self, FormatError> {
+        if version > 2 {
+            return Ok(codec::decode(body)?);
+        }
+        let (organization, credential, identity, name_key) = codec::decode(body)?;
+        let signer = Signer { credential, identity, channel_secret: None };
+        Ok(Self { organization, signer, name_key, channel_root: None })
+    }
 }
 
 impl CredentialFile {

@@ -34,7 +34,7 @@ use zeroize::Zeroizing;
 pub use access::create_invite;
 pub use blindrelay_proto::record_cipher::ListKey;
 pub use blindrelay_proto::text::{FormatError, Kind};
-pub use blindrelay_proto::{InviteEntry, TicketFile, create_invite_in_zone};
+pub use blindrelay_proto::{InviteEntry, StoredChannelSecret, TicketFile, create_invite_in_zone};
 pub use envelope::Envelope;
 pub use file::{FileError, read_text};
 pub use invite_revocations::{InviteRevocations, InviteStatus};

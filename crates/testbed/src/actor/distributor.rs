@@ -49,10 +49,10 @@ impl Client for Distributor {
         self.host.node_mut().handle_job_result(local_now, result);
     }
 
-    fn finish(self: Box<Self>, shared: &mut Shared, now: Now, _exit: Exit) {
-        let (node, local_now) = (self.host.node(), self.host.get_local_now(now));
+    fn finish(self: Box<Self>, shared: &mut Shared, _now: Now, _exit: Exit) {
+        let node = self.host.node();
         let mut counters = node.counters();
-        counters.add("admission", node.list_channels(local_now).iter().map(|it| it.audience.admission_count).sum());
+        counters.add("admission", node.count_admissions());
         shared.add_counters("distributor", &counters);
     }
 }

@@ -26,6 +26,13 @@ pub struct Issuer<'a> {
 impl<'a> Issuer<'a> {
     pub fn open(context: &Context, options: &'a TicketOptions) -> Result<Self> {
         let session = context.create_admin(&options.target.admin, ExpiryPolicy::Refuse)?;
+        if session.credential.channel_root.is_none() && session.admin.trust().list_distributors().next().is_some() {
+            context.output.print_warning(format_args!(
+                "{:?} is from before release 0.4.0, so its tickets cannot use the key distributors; issue another with \
+                 `credential create administrator --name NAME`",
+                options.target.admin.credential
+            ));
+        }
         Ok(Self { expiry: context.limit_expiry(options.valid_for, &session.credential), session, options })
     }
 

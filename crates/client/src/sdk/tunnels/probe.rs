@@ -59,10 +59,14 @@ pub struct GatewayReport {
 pub async fn probe_gateways(trust: &Trust, timeout: Duration) -> Vec<GatewayReport> {
     let Some(manifest) = trust.manifest() else { return Vec::new() };
     let relays = manifest.relays.iter().map(|node| (node.contact.address, merge_pins(node.list_gateways())));
-    let roster = manifest.roster.iter().map(|node| (node.contact.address, merge_pins(node.list_gateways())));
+    let other_nodes = manifest
+        .roster
+        .iter()
+        .chain(trust.list_distributors())
+        .map(|node| (node.contact.address, merge_pins(node.list_gateways())));
     let connector = &Connector::with_address_fallback(Confinement::default(), false);
     let mut probes = Vec::new();
-    for (node_address, mut targets) in relays.chain(roster) {
+    for (node_address, mut targets) in relays.chain(other_nodes) {
         targets.sort_by(|first, second| first.url.cmp(&second.url));
         for targets in targets.chunk_by(|first, second| first.url == second.url).map(<[_]>::to_vec) {
             probes.push(async move {
