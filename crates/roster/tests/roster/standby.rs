@@ -49,7 +49,7 @@ fn test_data_yields_to_a_publisher_without_a_relay_until_that_is_silent() {
     for takeover in [Takeover::Immediate, Takeover::AfterSilence] {
         let mut cluster = Cluster::start(3);
         cluster.start_publisher();
-        cluster.publishers[0].node_mut().watcher.set_has_relay(false);
+        cluster.publishers[0].node_mut().has_relay = false;
         let index = cluster.add_publisher();
         cluster.publishers[index].node_mut().takeover = takeover;
         cluster.publishers[index].node_mut().watcher.set_test_data(true);
