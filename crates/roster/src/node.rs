@@ -453,7 +453,7 @@ impl RosterNode {
         let reply = self.create_probe_reply(now, channel, request.nonce, request.feed.as_ref(), is_datagram)?;
         let incarnation = self.replica.get_incarnation(&channel);
         if let Some(completed) = self.replica.get_incarnation(&get_completion_channel(channel)) {
-            self.presence.record_completion(channel, completed);
+            self.presence.record_completion(now, channel, completed);
         }
         let Occupancy { is_vacant, has_media, is_superseded } =
             self.presence.handle_probe(now, channel, request, incarnation);

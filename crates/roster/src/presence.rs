@@ -26,8 +26,10 @@ struct ChannelPresence {
     registered: Option<IncarnationRank>,
     /// The latest heartbeat of a registered publisher that was not superseded.
     heartbeat: Option<(Instant, Heartbeat)>,
-    /// Whether the author of `heartbeat` sends test data.
+    /// Whether the registered publisher has said that it sends test data.
     is_test_data: bool,
+    /// The registered publisher counts as running until this time, ready or not.
+    running_expiry: Instant,
     /// The arrival of the latest probe of a publisher that has not registered.
     unregistered_time: Option<Instant>,
     /// The time since the registered publisher was last ready, as far as the node heard another ready one during it.
@@ -86,9 +88,13 @@ impl Presence {
     }
 
     /// Records that the registration of `incarnation` is complete.
-    pub fn record_completion(&mut self, channel: StreamId, incarnation: Incarnation) {
+    pub fn record_completion(&mut self, now: Instant, channel: StreamId, incarnation: Incarnation) {
         let presence = self.channels.entry(channel).or_default();
-        presence.registered = presence.registered.max(Some(incarnation.into()));
+        if presence.registered < Some(incarnation.into()) {
+            presence.registered = Some(incarnation.into());
+            // The publisher goes live before its first heartbeat as a registered one.
+            (presence.is_test_data, presence.running_expiry) = (false, now + VACANCY_TIMEOUT);
+        }
     }
 
     /// Records `request`. `highest` is the highest incarnation of `channel` that was written, completely or not.
@@ -111,7 +117,7 @@ impl Presence {
                 presence.registered = rank;
             }
             presence.heartbeat = Some((now, heartbeat));
-            presence.is_test_data = request.is_test_data;
+            (presence.is_test_data, presence.running_expiry) = (request.is_test_data, now + VACANCY_TIMEOUT);
             if request.is_ready {
                 (presence.silence, presence.ready_time) = (Duration::ZERO, Some(now));
                 presence.has_reconnected = true;
@@ -141,8 +147,7 @@ impl Presence {
             .any(|(other, time)| Some(*other) != rank && now < *time + PENDING_WRITE_TIMEOUT);
         let is_vacant =
             is_unused || (is_silent && !is_contested && (has_reservation || now >= presence.reservation_expiry));
-        let is_heard = presence.heartbeat.is_some_and(|(time, _)| now < time + VACANCY_TIMEOUT);
-        let has_media = !is_unused && !presence.is_test_data && (is_heard || !is_silent);
+        let has_media = !is_unused && !presence.is_test_data && (now < presence.running_expiry || !is_silent);
         Occupancy { is_vacant, has_media, is_superseded: false }
     }
 

@@ -62,6 +62,20 @@ fn test_data_yields_to_a_publisher_without_a_relay_until_that_is_silent() {
 }
 
 #[test]
+fn test_data_yields_to_a_publisher_that_has_just_replaced_test_data() {
+    let mut cluster = Cluster::start(3);
+    cluster.start_publisher();
+    cluster.publishers[0].node_mut().watcher.set_test_data(true);
+    cluster.run_for(500);
+    let media = cluster.add_publisher();
+    cluster.wait_until(|cluster| has_view(cluster, media));
+    let index = cluster.add_publisher();
+    cluster.publishers[index].node_mut().watcher.set_test_data(true);
+    cluster.run_for(3_000);
+    assert!(!has_view(&cluster, index), "test data has replaced the publisher");
+}
+
+#[test]
 fn standby_waits_through_loss_and_restarts_of_the_roster() {
     for seed in 0..10 {
         let mut cluster = Cluster::new(3, get_lossy_link(), seed);
