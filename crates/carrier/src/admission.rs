@@ -87,6 +87,11 @@ impl SessionTable {
         Self { limits, state: Mutex::default(), counters: Mutex::default() }
     }
 
+    /// Returns the limits.
+    pub fn limits(&self) -> Limits {
+        self.limits
+    }
+
     /// Returns the number of admitted sessions of `carrier`.
     pub fn get_session_count(&self, carrier: Carrier) -> usize {
         lock_mutex(&self.state).session_counts[carrier as usize]
@@ -146,9 +151,10 @@ impl SessionTable {
             return Err("address_session_rate_exceeded");
         }
         entry.session_count += 1;
-        let datagram_rate = entry.datagram_rate.clone();
+        let (datagram_rate, is_address_crowded) =
+            (entry.datagram_rate.clone(), entry.session_count > FAIR_ADDRESS_SESSION_COUNT);
         state.session_counts[carrier as usize] += 1;
-        Ok(Permit { table: self.clone(), address, carrier, datagram_rate })
+        Ok(Permit { table: self.clone(), address, carrier, datagram_rate, is_address_crowded })
     }
 }
 
@@ -158,9 +164,15 @@ pub struct Permit {
     address: ClientAddress,
     carrier: Carrier,
     datagram_rate: Arc<Mutex<RateLimit>>,
+    is_address_crowded: bool,
 }
 
 impl Permit {
+    /// Returns whether the address had more than its fair share of sessions at the admission.
+    pub fn is_address_crowded(&self) -> bool {
+        self.is_address_crowded
+    }
+
     pub fn table(&self) -> &SessionTable {
         &self.table
     }

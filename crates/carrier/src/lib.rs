@@ -11,6 +11,7 @@ mod admission;
 pub mod emulator;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "this module is the driver")]
 pub mod listener;
+mod pacer;
 mod peer_address;
 mod session;
 mod switch;

@@ -3,7 +3,6 @@
 //! Each session has its own UDP socket, whose only destination is that node. The client's encrypted link ends at the
 //! node, so a gateway holds no key but that of its certificate.
 
-mod certificate;
 mod node_socket;
 mod worker;
 
@@ -12,12 +11,12 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use blindrelay_carrier::CertificateResolver;
-use blindrelay_carrier::listener::{WebSocketListener, WebTransportListener};
+use blindrelay_carrier::listener::ListenerGroup;
+pub use blindrelay_carrier::listener::{Certificate, CertificateError};
 pub use blindrelay_carrier::{Carrier, Limits};
+use blindrelay_carrier::{CertificateResolver, SessionTable};
 use blindrelay_proto::Counters;
 
-pub use self::certificate::{Certificate, CertificateError};
 use self::node_socket::Shared;
 use self::worker::WorkerThread;
 
@@ -66,20 +65,15 @@ impl Gateway {
             let message = format!("thread_count {} is not between 1 and 255", config.thread_count);
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         };
-        let shared = Arc::new(Shared::new(config.node_address, config.limits));
         let certificate = config.certificate.map(|certificate| certificate as CertificateResolver);
-        let listeners =
-            WebSocketListener::bind_group(config.bind_address, thread_count, certificate.clone(), &shared.sessions)?;
-        let local_address = listeners[0].local_address();
+        let group = ListenerGroup::bind(config.bind_address, thread_count, certificate, config.limits)?;
+        let local_address = group.local_address();
+        let shared = Arc::new(Shared::new(config.node_address, group.table));
         let mut threads = Vec::new();
-        if let Some(certificate) = certificate {
-            for listener in
-                WebTransportListener::bind_group(local_address, thread_count, certificate, &shared.sessions)?
-            {
-                threads.push(WorkerThread::start(listener, shared.clone())?);
-            }
+        for listener in group.web_transport {
+            threads.push(WorkerThread::start(listener, shared.clone())?);
         }
-        for listener in listeners {
+        for listener in group.web_socket {
             threads.push(WorkerThread::start(listener, shared.clone())?);
         }
         Ok(Self { threads, local_address, shared })
@@ -93,6 +87,11 @@ impl Gateway {
     /// Returns whether a thread has panicked, so that some clients are no longer served.
     pub fn has_failed(&self) -> bool {
         self.threads.iter().any(WorkerThread::has_failed)
+    }
+
+    /// Returns the table of all sessions.
+    pub fn sessions(&self) -> &SessionTable {
+        &self.shared.sessions
     }
 
     /// Returns the current gauges and totals.

@@ -9,10 +9,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use blindrelay_carrier::listener::DropReporter;
-use blindrelay_carrier::{ClientAddress, Limits, SessionTable};
+use blindrelay_carrier::{ClientAddress, SessionTable};
 use blindrelay_net::clock::get_instant;
 use blindrelay_net::{ReceiveBuffer, Socket};
-use blindrelay_proto::{Instant, Outbox};
+use blindrelay_proto::{Instant, Outbox, Transmit};
 
 /// Bounds the kernel memory of a session that is not read. It holds the burst of a keyframe.
 const RECEIVE_BUFFER_LENGTH: usize = 1 << 20;
@@ -32,11 +32,11 @@ pub struct Shared {
 }
 
 impl Shared {
-    pub fn new(node_address: SocketAddr, limits: Limits) -> Self {
+    pub fn new(node_address: SocketAddr, sessions: Arc<SessionTable>) -> Self {
         Self {
             node_address,
             source_hasher: RandomState::new(),
-            sessions: Arc::new(SessionTable::new(limits)),
+            sessions,
             node_sent_bytes: AtomicU64::new(0),
             node_received_bytes: AtomicU64::new(0),
         }
@@ -68,13 +68,17 @@ impl NodeSocket {
     }
 
     /// Passes one batch of the node's datagrams to `handle_datagram` without blocking. Returns whether more may be queued.
-    pub fn receive_datagrams(&mut self, now: Instant, mut handle_datagram: impl FnMut(&[u8])) -> bool {
+    pub fn receive_datagrams(&mut self, now: Instant, mut handle_datagram: impl FnMut(Transmit<'_>)) -> bool {
         let mut received_length = 0;
         let has_more = RECEIVE_BUFFER.with_borrow_mut(|buffer| {
             self.socket.receive(buffer, |source, datagram| {
                 if source == self.shared.node_address {
                     received_length += datagram.len() as u64;
-                    handle_datagram(datagram);
+                    handle_datagram(Transmit {
+                        destination: source,
+                        segment_length: datagram.len(),
+                        contents: datagram,
+                    });
                 } else {
                     self.shared.sessions.count_event("foreign_datagram");
                 }
@@ -126,7 +130,8 @@ mod tests {
     #[test]
     fn kernel_drops_are_counted_once_while_the_session_is_open() {
         let node = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
-        let shared = Arc::new(Shared::new(node.local_addr().unwrap(), Limits::DEFAULT));
+        let shared =
+            Arc::new(Shared::new(node.local_addr().unwrap(), SessionTable::new(crate::Limits::DEFAULT).into()));
         let mut socket = NodeSocket::bind(IpAddr::from(Ipv4Addr::LOCALHOST).into(), shared.clone()).unwrap();
         socket.queue_datagram(b"hello");
         socket.flush_datagrams();

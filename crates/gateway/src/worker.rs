@@ -131,7 +131,7 @@ fn run_worker(mut listener: impl Listener, mut nodes: NodeSockets) {
             let id = SessionId(event.token().0);
             if let Some(socket) = nodes.sockets.get_mut(&id) {
                 let now = get_instant();
-                while socket.receive_datagrams(now, |datagram| listener.queue_datagram(now, id, datagram)) {}
+                while socket.receive_datagrams(now, |datagram| listener.queue_datagrams(now, id, datagram)) {}
                 listener.flush(now, &mut |id, event| nodes.handle_event(id, event));
             }
         }

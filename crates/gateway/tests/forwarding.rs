@@ -53,18 +53,14 @@ impl Fixture {
         let certificate = Certificate::load(&files.get_path("chain.pem"), &files.get_path("key.pem")).unwrap();
         let certificate = Arc::new(certificate);
         let node = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
-        let start_gateway = |_| {
-            Gateway::start(GatewayConfig {
-                bind_address: (Ipv4Addr::LOCALHOST, 0).into(),
-                node_address: node.local_addr().unwrap(),
-                certificate: Some(certificate.clone()),
-                limits,
-                thread_count: 2,
-            })
-            .ok()
+        let config = GatewayConfig {
+            bind_address: (Ipv4Addr::LOCALHOST, 0).into(),
+            node_address: node.local_addr().unwrap(),
+            certificate: Some(certificate.clone()),
+            limits,
+            thread_count: 2,
         };
-        // The ephemeral TCP port may be in use for UDP.
-        let gateway = (0..20).find_map(start_gateway).unwrap();
+        let gateway = Gateway::start(config).unwrap();
         Self { gateway, node, files, certificate, root }
     }
 

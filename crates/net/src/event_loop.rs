@@ -14,6 +14,7 @@ use crate::Alarm;
 use crate::clock::{get_instant, get_now};
 use crate::socket::{ReceiveBuffer, Socket};
 use crate::system::poll_descriptors;
+use crate::tunnels::{NoTunnels, Tunnels};
 
 /// How long one turn may receive, and how long it may send, so that neither starves the other or the loop's owner.
 const PHASE_DURATION: Duration = Duration::from_millis(2);
@@ -50,8 +51,9 @@ impl Waker {
 /// A turn waits, receives, advances the node and sends. Between turns the owner drains the node's events. It calls the
 /// node's own methods either after [`wait_and_receive`](Self::wait_and_receive) or between turns, and then
 /// [`flush`](Self::flush).
-pub struct EventLoop {
+pub struct EventLoop<T = NoTunnels> {
     socket: Socket,
+    tunnels: Option<T>,
     waker: Waker,
     alarm: Option<Alarm>,
     buffer: ReceiveBuffer,
@@ -69,11 +71,19 @@ pub struct EventLoop {
 impl EventLoop {
     /// Creates a loop on `socket`, without coalescing.
     pub fn new(socket: Socket) -> io::Result<Self> {
+        Self::for_tunnels(socket)
+    }
+}
+
+impl<T: Tunnels> EventLoop<T> {
+    /// Like [`new`](EventLoop::new), for a loop that can be given [tunnels](Self::tunnels_mut).
+    pub fn for_tunnels(socket: Socket) -> io::Result<Self> {
         let (sender, receiver) = UnixDatagram::pair()?;
         sender.set_nonblocking(true)?;
         receiver.set_nonblocking(true)?;
         Ok(Self {
             socket,
+            tunnels: None,
             waker: Waker(Arc::new(WakeChannel { sender, receiver, is_pending: AtomicBool::new(false) })),
             alarm: None,
             buffer: ReceiveBuffer::default(),
@@ -107,6 +117,11 @@ impl EventLoop {
         &self.socket
     }
 
+    /// Returns the tunnels that the loop serves beside its socket.
+    pub fn tunnels_mut(&mut self) -> &mut Option<T> {
+        &mut self.tunnels
+    }
+
     /// Continues on `socket`, and returns the previous one.
     pub fn replace_socket(&mut self, socket: Socket) -> Socket {
         std::mem::replace(&mut self.socket, socket)
@@ -131,14 +146,15 @@ impl EventLoop {
 
     /// Runs the first half of a turn. The caller completes it with [`flush`](Self::flush). Returns when the wait ended.
     pub fn wait_and_receive<N: Node + ?Sized>(&mut self, node: &mut N, deadline: Option<Instant>) -> Instant {
-        let is_readable = self.wait_for_work(find_earliest([node.poll_timeout(), deadline]));
+        let tunnel_timeout = self.tunnels.as_ref().and_then(T::poll_timeout);
+        let is_readable = self.wait_for_work(find_earliest([node.poll_timeout(), tunnel_timeout, deadline]));
         let now = get_instant();
         self.is_loaded = now - self.turn_start < 2 * self.quantum;
         self.turn_start = now;
         if is_readable {
             self.last_received = now;
         }
-        self.has_backlog = is_readable && self.receive_datagrams(node);
+        self.has_backlog = self.receive_datagrams(node, is_readable);
         now
     }
 
@@ -149,6 +165,9 @@ impl EventLoop {
         loop {
             node.advance(now, &mut self.outbox);
             let (is_full, has_sent) = (self.outbox.is_full(), !self.outbox.is_empty());
+            if let Some(tunnels) = &mut self.tunnels {
+                tunnels.send_datagrams(node, now, &mut self.outbox);
+            }
             self.socket.send(&mut self.outbox);
             let has_more = is_full || node.poll_timeout().is_some_and(|timeout| timeout <= now.instant);
             // A node that is due but sends nothing may be waiting for its owner.
@@ -161,7 +180,7 @@ impl EventLoop {
     }
 
     /// Returns whether the socket is readable.
-    fn wait_for_work(&self, mut deadline: Option<Instant>) -> bool {
+    fn wait_for_work(&mut self, mut deadline: Option<Instant>) -> bool {
         let wake_descriptor = self.waker.0.receiver.as_fd();
         if self.has_backlog {
             deadline = Some(Instant::ZERO);
@@ -171,8 +190,14 @@ impl EventLoop {
         }
         let timeout = deadline.map(|deadline| deadline - get_instant());
         let alarm_descriptor = self.alarm.as_ref().and_then(Alarm::get_descriptor).unwrap_or(wake_descriptor);
-        let descriptors = [self.socket.as_fd(), wake_descriptor, alarm_descriptor];
-        let [is_readable, is_woken, is_alarm_due] = poll_descriptors(descriptors, libc::POLLIN, timeout);
+        let tunnel_descriptors = self.tunnels.as_ref().map_or([None; 2], T::get_descriptors);
+        let [first, second] = tunnel_descriptors.map(|descriptor| descriptor.unwrap_or(wake_descriptor));
+        let descriptors = [self.socket.as_fd(), wake_descriptor, alarm_descriptor, first, second];
+        let [is_readable, is_woken, is_alarm_due, tunnel_readiness @ ..] =
+            poll_descriptors(descriptors, libc::POLLIN, timeout);
+        if let Some(tunnels) = &mut self.tunnels {
+            tunnels.handle_readiness(tunnel_readiness);
+        }
         if let Some(alarm) = self.alarm.as_ref().filter(|_| is_alarm_due) {
             alarm.reset();
         }
@@ -182,14 +207,16 @@ impl EventLoop {
         is_readable
     }
 
-    /// Returns whether datagrams may remain queued.
-    fn receive_datagrams<N: Node + ?Sized>(&mut self, node: &mut N) -> bool {
+    /// Reads the socket, if it `is_readable`, and the tunnels in turn. Returns whether datagrams may remain queued.
+    fn receive_datagrams<N: Node + ?Sized>(&mut self, node: &mut N, mut is_readable: bool) -> bool {
         loop {
             // The clock is read after the system call, so that a pause of the process cannot make a late datagram look fresh.
             let mut now = None;
-            let has_more = self.socket.receive(&mut self.buffer, |source, datagram| {
-                node.handle_datagram(*now.get_or_insert_with(get_now), source, datagram);
-            });
+            is_readable = is_readable
+                && self.socket.receive(&mut self.buffer, |source, datagram| {
+                    node.handle_datagram(*now.get_or_insert_with(get_now), source, datagram);
+                });
+            let has_more = self.tunnels.as_mut().is_some_and(|tunnels| tunnels.receive_datagrams(node)) || is_readable;
             if !has_more || get_instant() >= self.turn_start + PHASE_DURATION {
                 return has_more;
             }

@@ -22,6 +22,7 @@ mod route;
 pub mod socket;
 mod system;
 pub mod tcp;
+mod tunnels;
 
 pub use alarm::Alarm;
 pub use blocking::Blocking;
@@ -35,3 +36,4 @@ pub use job_pool::JobPool;
 pub use route::{has_route, has_route_from};
 pub use socket::{ReceiveBuffer, Socket};
 pub use system::is_on_fuse;
+pub use tunnels::{NoTunnels, Tunnels};

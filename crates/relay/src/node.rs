@@ -249,6 +249,11 @@ impl RelayNode {
         self.capacity.load_meter.record_work(start, end);
     }
 
+    /// Returns the share of about the last 250 ms in which the worker's thread was working.
+    pub fn recent_utilization(&self) -> f64 {
+        self.capacity.load_meter.recent_utilization()
+    }
+
     /// Installs `tap` beneath link encryption.
     pub fn set_tap(&mut self, tap: Box<dyn Tap>) {
         self.endpoint.set_tap(tap);

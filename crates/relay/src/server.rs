@@ -7,7 +7,8 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use blindrelay_net::{EventLoop, Socket, Waker, get_now};
+use blindrelay_carrier::listener::{ListenerGroup, WorkerTunnels};
+use blindrelay_net::{Socket, Waker, get_now};
 use blindrelay_proto::{Entropy, Identity, ManifestId, Node, Now, Trust};
 
 use crate::{RelayConfig, RelayNode, RelayStats, WorkerAvailability};
@@ -15,6 +16,14 @@ use crate::{RelayConfig, RelayNode, RelayStats, WorkerAvailability};
 /// Under load a worker wakes once in this interval, not once for each datagram. See `journal/udp-io.md`.
 const COALESCING_QUANTUM: Duration = Duration::from_millis(2);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// TLS handshakes get the time that a worker has below this utilization, so a flood of them sheds no viewer.
+const MAX_HANDSHAKE_UTILIZATION: f64 = 0.94;
+/// The TLS handshakes per second for each unit of that spare utilization, and the bounds of the result.
+const SPARE_HANDSHAKE_RATE: f64 = 5000.0;
+const MIN_HANDSHAKE_RATE: f64 = 50.0;
+const MAX_HANDSHAKE_RATE: f64 = 1500.0;
+
+type EventLoop = blindrelay_net::EventLoop<WorkerTunnels>;
 
 /// The settings of a relay process.
 pub struct ServerConfig {
@@ -38,7 +47,7 @@ impl AsMut<RelayNode> for RelayNode {
     }
 }
 
-type Command<W> = Box<dyn FnOnce(&mut W, Now, &Socket) + Send>;
+type Command<W> = Box<dyn FnOnce(&mut W, Now, &mut EventLoop) + Send>;
 
 /// The manifests that any worker has learned.
 struct ManifestExchange {
@@ -78,18 +87,28 @@ pub struct Server<W = RelayNode> {
 impl Server {
     /// Binds the sockets and starts the workers.
     pub fn start(config: ServerConfig) -> io::Result<Self> {
-        Self::start_with(config, |relay, _| relay)
+        Self::start_with(config, None, |relay, _| relay)
     }
 }
 
 impl<W: Node + AsMut<RelayNode> + Send + 'static> Server<W> {
-    /// Like [`Server::start`], but runs the node that `wrap_relay` returns for each relay and worker index.
-    /// Its `advance` method runs in every turn.
-    pub fn start_with(config: ServerConfig, mut wrap_relay: impl FnMut(RelayNode, u8) -> W) -> io::Result<Self> {
+    /// Like [`Server::start`], but also serves the sessions of `listeners`, of which there is one for each worker.
+    ///
+    /// It runs the node that `wrap_relay` returns for each relay and worker index, whose `advance` runs in every turn.
+    pub fn start_with(
+        config: ServerConfig,
+        listeners: Option<ListenerGroup>,
+        mut wrap_relay: impl FnMut(RelayNode, u8) -> W,
+    ) -> io::Result<Self> {
         let sockets = Socket::bind_group(config.bind_address, config.worker_count)?;
         let local_address = sockets[0].local_address();
-        let event_loops = sockets.into_iter().map(EventLoop::new).collect::<io::Result<Vec<_>>>()?;
-        let wakers = event_loops.iter().map(EventLoop::create_waker).collect();
+        let mut event_loops = sockets.into_iter().map(EventLoop::for_tunnels).collect::<io::Result<Vec<_>>>()?;
+        let wakers: Vec<_> = event_loops.iter().map(EventLoop::create_waker).collect();
+        if let Some(listeners) = listeners {
+            for (event_loop, tunnels) in event_loops.iter_mut().zip(WorkerTunnels::create_group(listeners, &wakers)?) {
+                *event_loop.tunnels_mut() = Some(tunnels);
+            }
+        }
         let exchange = Arc::new(Mutex::new(ManifestExchange { trust: config.trust.clone(), wakers }));
         let mut server = Self { local_address, workers: Vec::new(), threads: Vec::new(), exchange };
 
@@ -137,7 +156,8 @@ impl<W: Node + AsMut<RelayNode> + Send + 'static> Server<W> {
     /// Returns the sum of all workers' statistics, with the sockets' drop counters.
     pub fn get_stats(&self) -> RelayStats {
         let mut total = RelayStats::default();
-        for (stats, counters) in self.run_command(|node, _, socket| (node.as_mut().get_stats(), socket.get_counters()))
+        for (stats, counters) in
+            self.run_command(|node, _, event_loop| (node.as_mut().get_stats(), event_loop.socket().get_counters()))
         {
             total.merge(&stats);
             total.counters.merge(&counters);
@@ -163,6 +183,11 @@ impl<W: Node + AsMut<RelayNode> + Send + 'static> Server<W> {
     /// Sets the manifest that status replies report as being on disk.
     pub fn set_stored_manifest(&self, manifest: ManifestId) {
         self.call_workers(move |node, _| node.as_mut().set_stored_manifest(manifest));
+    }
+
+    /// Closes the listeners and their sessions, so that another server can bind their address.
+    pub fn close_listeners(&self) {
+        self.run_command(|_, _, event_loop| *event_loop.tunnels_mut() = None);
     }
 
     /// Starts to redirect all clients to other relays.
@@ -195,14 +220,15 @@ impl<W: Node + AsMut<RelayNode> + Send + 'static> Server<W> {
 
     fn run_command<R: Send + 'static>(
         &self,
-        function: impl Fn(&mut W, Now, &Socket) -> R + Send + Sync + 'static,
+        function: impl Fn(&mut W, Now, &mut EventLoop) -> R + Send + Sync + 'static,
     ) -> Vec<R> {
         let function = Arc::new(function);
         let mut replies = Vec::new();
         for (commands, waker) in &self.workers {
             let (function, (sender, receiver)) = (function.clone(), mpsc::channel());
             // A worker that has panicked drops the command, which disconnects `receiver`.
-            let _ = commands.send(Box::new(move |node, now, socket| drop(sender.send(function(node, now, socket)))));
+            let _ = commands
+                .send(Box::new(move |node, now, event_loop| drop(sender.send(function(node, now, event_loop)))));
             waker.wake();
             replies.push(receiver);
         }
@@ -242,7 +268,7 @@ fn run_worker<W: Node + AsMut<RelayNode>>(
         node.as_mut().record_input(turn_start, event_loop.has_backlog());
         loop {
             match commands.try_recv() {
-                Ok(command) => command(&mut node, get_now(), event_loop.socket()),
+                Ok(command) => command(&mut node, get_now(), &mut event_loop),
                 Err(TryRecvError::Empty) => break,
                 Err(TryRecvError::Disconnected) => return,
             }
@@ -252,7 +278,16 @@ fn run_worker<W: Node + AsMut<RelayNode>>(
             event_loop.flush(&mut node);
         }
         node.as_mut().record_work(turn_start, get_now().instant);
+        if let Some(tunnels) = event_loop.tunnels_mut() {
+            let relay = node.as_mut();
+            tunnels.set_capacity(relay.accepts_viewers(), get_handshake_rate(relay.recent_utilization()));
+        }
     }
+}
+
+/// Returns how many TLS handshakes a worker with `utilization` starts in a second.
+fn get_handshake_rate(utilization: f64) -> f64 {
+    ((MAX_HANDSHAKE_UTILIZATION - utilization) * SPARE_HANDSHAKE_RATE).clamp(MIN_HANDSHAKE_RATE, MAX_HANDSHAKE_RATE)
 }
 
 /// Returns where workers reach each other. A socket on all interfaces answers its siblings from loopback.

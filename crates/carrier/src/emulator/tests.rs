@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindrelay_proto::time::find_earliest;
-use blindrelay_proto::{Entropy, Instant, Outbox};
+use blindrelay_proto::{Entropy, Instant, Outbox, Transmit};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 
 use super::{Client, ClientState};
@@ -30,6 +30,7 @@ struct Network {
     loss_percent: u64,
     entropy: Entropy,
     outbox: Outbox,
+    server_outbox: Outbox,
     uplink_packet_count: usize,
     downlink_length: usize,
     server_datagrams: Vec<Vec<u8>>,
@@ -56,6 +57,7 @@ impl Network {
             loss_percent,
             entropy,
             outbox: Outbox::default(),
+            server_outbox: Outbox::default(),
             uplink_packet_count: 0,
             downlink_length: 0,
             server_datagrams: Vec::new(),
@@ -72,13 +74,16 @@ impl Network {
             Event::Datagram(datagram) => self.server_datagrams.push(datagram.to_vec()),
             Event::Closed => self.session = None,
         };
-        while let Some((_, source, packet)) = self.uplink.pop_front_if(|(time, ..)| *time <= now) {
-            self.server.handle_packet(now, (source, None), &packet, &mut handle_event);
+        while let Some((_, source, mut packet)) = self.uplink.pop_front_if(|(time, ..)| *time <= now) {
+            self.server.handle_packet(now, source, &mut packet, &mut self.server_outbox, &mut handle_event);
         }
-        self.server.advance(now, 1, &mut handle_event, |transmit, packet| {
-            self.downlink_length += packet.len();
-            self.downlink.extend(is_delivered().then(|| (arrival, transmit.destination, packet.to_vec())));
-        });
+        self.server.advance(now, &mut self.server_outbox, &mut handle_event);
+        for transmit in self.server_outbox.iter() {
+            self.downlink_length += transmit.contents.len();
+            let packets = transmit.datagrams().filter(|_| is_delivered());
+            self.downlink.extend(packets.map(|packet| (arrival, transmit.destination, packet.to_vec())));
+        }
+        self.server_outbox.clear();
         while let Some((_, destination, mut packet)) = self.downlink.pop_front_if(|(time, ..)| *time <= now) {
             if destination == self.client_address {
                 let mut handle_datagram = |datagram: &[u8]| self.client_datagrams.push(datagram.to_vec());
@@ -118,7 +123,9 @@ impl Network {
     /// Sends `batch_count` batches of 40 datagrams to the client, and a datagram to the server with each.
     fn send_batches(&mut self, batch_count: usize) {
         for _ in 0..batch_count {
-            (0..40).for_each(|index| self.server.queue_datagram(self.now, self.session.unwrap(), &[index; 952]));
+            let contents = &Vec::from_iter((0..40).flat_map(|index| [index; 952]));
+            let datagrams = Transmit { destination: self.client_address, segment_length: 952, contents };
+            self.server.send_datagrams(self.now, self.session.unwrap(), datagrams, &mut self.server_outbox);
             self.client.send_datagram(self.now, b"report", &mut self.outbox);
             self.run_for(Duration::from_millis(200));
         }
@@ -175,6 +182,7 @@ fn client_connects_through_a_retry_while_unproven_handshakes_are_at_their_limit(
         let packet = outbox.iter().next().unwrap().datagrams().next().unwrap();
         network.uplink.push_back((network.now, address, packet.to_vec()));
     }
+    network.server.set_handshake_rate(1e6);
     assert_eq!(network.connect_client(), 6 * ONE_WAY_DELAY);
     assert!(network.table.get_counters().get("quic_retry_sent") > 0);
 }

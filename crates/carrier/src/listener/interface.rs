@@ -2,7 +2,7 @@
 
 use std::io;
 
-use blindrelay_proto::Instant;
+use blindrelay_proto::{Instant, Transmit};
 use mio::{Registry, Token};
 
 use crate::session::{Event, SessionId};
@@ -24,11 +24,15 @@ pub trait Listener {
     /// Records that the owner has left readiness events unread, which may include the listener's.
     fn handle_event_backlog(&mut self) {}
 
-    /// Reads a bounded part of what clients have sent.
-    fn receive(&mut self, handle_event: &mut impl FnMut(SessionId, Event<'_>));
+    /// Reads a bounded part of what clients have sent. Returns whether more may be queued.
+    fn receive(&mut self, handle_event: &mut impl FnMut(SessionId, Event<'_>)) -> bool;
 
-    /// Queues `datagram` for the client of the session `id`. It is dropped if that session is not open.
-    fn queue_datagram(&mut self, now: Instant, id: SessionId, datagram: &[u8]);
+    /// Sets how many TLS handshakes start in a second. Further clients wait. `rate` is positive.
+    fn set_handshake_rate(&mut self, rate: f64);
+
+    /// Queues `datagrams` for the client of the session `id`, whatever their destination. They are dropped if that
+    /// session is not open.
+    fn queue_datagrams(&mut self, now: Instant, id: SessionId, datagrams: Transmit<'_>);
 
     /// Runs the timers that are due, and sends what is queued.
     fn flush(&mut self, now: Instant, handle_event: &mut impl FnMut(SessionId, Event<'_>));

@@ -8,16 +8,16 @@ use std::time::Duration;
 
 use blindrelay_net::clock::get_instant;
 use blindrelay_net::tcp::configure_tunnel_socket;
-use blindrelay_proto::Instant;
 use blindrelay_proto::time::find_earliest;
+use blindrelay_proto::{Instant, Transmit};
 use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Registry, Token};
 use slab::Slab;
-use socket2::{Socket, Type};
+use socket2::{Domain, SockAddr, Socket, Type};
 
 use super::interface::{FIRST_TOKEN, Listener};
-use super::socket_group::bind_socket_group;
 use crate::admission::SessionTable;
+use crate::pacer::HandshakePacer;
 use crate::session::{Event, SessionId};
 use crate::tls::CertificateResolver;
 use crate::web_socket::{ServerConfig, Session, SessionClosed};
@@ -52,13 +52,14 @@ pub struct WebSocketListener {
     unflushed_ids: Vec<SessionId>,
     /// When to accept connections. `None` waits for the socket.
     accept_time: Option<Instant>,
+    pacer: HandshakePacer,
     sweep_time: Instant,
     table: Arc<SessionTable>,
 }
 
 impl WebSocketListener {
     /// Binds `listener_count` listeners to the TCP port of `address`. Without a `certificate` they use no TLS.
-    pub fn bind_group(
+    pub(super) fn bind_group(
         address: SocketAddr,
         listener_count: u8,
         certificate: Option<CertificateResolver>,
@@ -77,16 +78,22 @@ impl WebSocketListener {
                 ready_ids: VecDeque::new(),
                 unflushed_ids: Vec::new(),
                 accept_time: None,
+                pacer: HandshakePacer::default(),
                 sweep_time: Instant::ZERO,
                 table: table.clone(),
             })
         };
-        bind_socket_group(address, Type::STREAM, listener_count)?.into_iter().map(create_listener).collect()
+        bind_socket_group(address, listener_count)?.into_iter().map(create_listener).collect()
     }
 
     /// Returns the bound address.
     pub fn local_address(&self) -> SocketAddr {
         self.local_address
+    }
+
+    /// Returns when the next connection is accepted. Until then it waits in the kernel's backlog.
+    fn get_accept_time(&self) -> Option<Instant> {
+        self.accept_time.map(|time| time.max(self.pacer.next_time()))
     }
 
     fn accept_connection(&mut self, now: Instant) -> io::Result<()> {
@@ -96,6 +103,7 @@ impl WebSocketListener {
         let registry = self.registry.as_ref().expect("the listener is registered");
         registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
         if let Some(session) = Session::accept(now, stream, address, &self.config, &self.table) {
+            self.pacer.record_handshake(now);
             self.entries.insert(Entry { session, is_ready: false, needs_flush: false, is_closed: false });
         }
         Ok(())
@@ -128,10 +136,10 @@ impl Listener for WebSocketListener {
         }
     }
 
-    fn receive(&mut self, handle_event: &mut impl FnMut(SessionId, Event<'_>)) {
+    fn receive(&mut self, handle_event: &mut impl FnMut(SessionId, Event<'_>)) -> bool {
         let now = get_instant();
         for _ in 0..MAX_RECEIVE_COUNT {
-            if self.accept_time.is_none_or(|time| time > now) {
+            if self.get_accept_time().is_none_or(|time| time > now) {
                 break;
             }
             match self.accept_connection(now) {
@@ -152,11 +160,16 @@ impl Listener for WebSocketListener {
                 self.ready_ids.push_back(id);
             }
         }
+        !self.ready_ids.is_empty()
     }
 
-    fn queue_datagram(&mut self, now: Instant, id: SessionId, datagram: &[u8]) {
+    fn set_handshake_rate(&mut self, rate: f64) {
+        self.pacer.set_rate(rate);
+    }
+
+    fn queue_datagrams(&mut self, now: Instant, id: SessionId, datagrams: Transmit<'_>) {
         if let Some(entry) = self.schedule_flush(id) {
-            entry.session.queue_datagram(now, datagram);
+            datagrams.datagrams().for_each(|datagram| entry.session.queue_datagram(now, datagram));
         }
     }
 
@@ -188,6 +201,26 @@ impl Listener for WebSocketListener {
         if !self.ready_ids.is_empty() || !self.unflushed_ids.is_empty() {
             return Some(Instant::ZERO);
         }
-        find_earliest([self.accept_time, (!self.entries.is_empty()).then_some(self.sweep_time)])
+        find_earliest([self.get_accept_time(), (!self.entries.is_empty()).then_some(self.sweep_time)])
     }
+}
+
+/// Binds `socket_count` non-blocking TCP sockets to `address`. The address `[::]` serves both IPv6 and IPv4.
+fn bind_socket_group(address: SocketAddr, socket_count: u8) -> io::Result<Vec<Socket>> {
+    let mut bound_address = SockAddr::from(address);
+    let bind_socket = |index| {
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+        socket.set_nonblocking(true)?;
+        if address.is_ipv6() {
+            socket.set_only_v6(false)?;
+        }
+        socket.set_reuse_address(true)?;
+        // The first socket sets SO_REUSEPORT only after binding. Otherwise it would join another process's group.
+        socket.set_reuse_port(index > 0)?;
+        socket.bind(&bound_address)?;
+        socket.set_reuse_port(socket_count > 1)?;
+        bound_address = socket.local_addr()?;
+        Ok(socket)
+    };
+    (0..socket_count).map(bind_socket).collect()
 }

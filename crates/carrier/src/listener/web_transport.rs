@@ -2,17 +2,17 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::sync::Arc;
 
 use blindrelay_net::clock::get_instant;
-use blindrelay_proto::{Entropy, Instant};
+use blindrelay_net::{ReceiveBuffer, Socket};
+use blindrelay_proto::{Entropy, Instant, Outbox, Transmit};
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 
 use super::drop_reporter::DropReporter;
 use super::interface::{FIRST_TOKEN, Listener};
-use super::quic_socket::{PacketBuffer, QuicSocket};
 use crate::admission::SessionTable;
 use crate::session::{Event, SessionId};
 use crate::tls::CertificateResolver;
@@ -24,18 +24,19 @@ const SOCKET_TOKEN: Token = FIRST_TOKEN;
 
 /// Serves WebTransport for one thread. Dropping it closes its sessions.
 pub struct WebTransportListener {
-    socket: QuicSocket,
+    socket: Socket,
     server: Server,
-    buffer: PacketBuffer,
+    buffer: ReceiveBuffer,
+    outbox: Outbox,
     is_readable: bool,
     drop_reporter: DropReporter,
     table: Arc<SessionTable>,
 }
 
 impl WebTransportListener {
-    /// Binds `listener_count` listeners to the UDP port of `address`. On Linux, a client whose address changes stays
-    /// with its listener.
-    pub fn bind_group(
+    /// Binds `listener_count` listeners to the UDP port of `address`. A client whose address changes stays with its
+    /// listener. More than one needs Linux.
+    pub(super) fn bind_group(
         address: SocketAddr,
         listener_count: u8,
         certificate: CertificateResolver,
@@ -45,12 +46,13 @@ impl WebTransportListener {
         let create_listener = |(socket, index)| Self {
             socket,
             server: Server::new(&config, index, table.clone(), &mut Entropy::from_system()),
-            buffer: PacketBuffer::default(),
+            buffer: ReceiveBuffer::default(),
+            outbox: Outbox::default(),
             is_readable: false,
             drop_reporter: DropReporter::default(),
             table: table.clone(),
         };
-        let sockets = QuicSocket::bind_group(address, listener_count)?;
+        let sockets = Socket::bind_quic_group(address, listener_count)?;
         Ok(sockets.into_iter().zip(0..listener_count).map(create_listener).collect())
     }
 }
@@ -68,40 +70,47 @@ impl Listener for WebTransportListener {
         self.is_readable = true;
     }
 
-    fn receive(&mut self, handle_event: &mut impl FnMut(SessionId, Event<'_>)) {
+    fn receive(&mut self, handle_event: &mut impl FnMut(SessionId, Event<'_>)) -> bool {
         for _ in 0..MAX_RECEIVE_COUNT {
             if !self.is_readable {
-                return;
+                break;
             }
             let now = get_instant();
-            if self.drop_reporter.is_due(now) {
-                self.drop_reporter.report_drops(now, self.socket.get_counters(), &self.table);
-            }
-            self.is_readable = self.socket.receive_packets(&mut self.buffer, |message, packet| {
-                self.server.handle_packet(now, (message.addr, message.dst_ip), packet, handle_event);
+            self.is_readable = self.socket.receive(&mut self.buffer, |source, packet| {
+                self.server.handle_packet(now, source, packet, &mut self.outbox, handle_event);
             });
         }
+        self.is_readable
     }
 
-    fn queue_datagram(&mut self, now: Instant, id: SessionId, datagram: &[u8]) {
-        self.server.queue_datagram(now, id, datagram);
+    fn set_handshake_rate(&mut self, rate: f64) {
+        self.server.set_handshake_rate(rate);
+    }
+
+    fn queue_datagrams(&mut self, now: Instant, id: SessionId, datagrams: Transmit<'_>) {
+        self.server.send_datagrams(now, id, datagrams, &mut self.outbox);
     }
 
     fn flush(&mut self, now: Instant, handle_event: &mut impl FnMut(SessionId, Event<'_>)) {
-        self.server.advance(now, self.socket.get_max_segment_count(), handle_event, |transmit, contents| {
-            if let Err(error) = self.socket.send_packets(transmit, contents) {
-                let is_full = error.kind() == io::ErrorKind::WouldBlock;
-                self.table.count_event(if is_full { "socket_send_buffer_full" } else { "quic_send_failed" });
-            }
-        });
+        self.server.advance(now, &mut self.outbox, handle_event);
+        self.socket.send(&mut self.outbox);
+        if self.drop_reporter.is_due(now) {
+            self.drop_reporter.report_drops(now, self.socket.get_counters(), &self.table);
+        }
     }
 
     fn close_session(&mut self, now: Instant, id: SessionId) {
-        self.server.close_session(now, id);
+        self.server.close_session(now, id, &mut self.outbox);
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
-        if self.is_readable { Some(Instant::ZERO) } else { self.server.poll_timeout() }
+        if self.is_readable || !self.outbox.is_empty() { Some(Instant::ZERO) } else { self.server.poll_timeout() }
+    }
+}
+
+impl AsFd for WebTransportListener {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
     }
 }
 
@@ -109,7 +118,7 @@ impl Drop for WebTransportListener {
     fn drop(&mut self) {
         if !std::thread::panicking() {
             let now = get_instant();
-            self.server.close_all_sessions(now);
+            self.server.close_all_sessions(now, &mut self.outbox);
             self.flush(now, &mut |_, _| {});
         }
     }

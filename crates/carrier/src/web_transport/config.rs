@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use blindrelay_proto::Entropy;
+use blindrelay_proto::node::MAX_DATAGRAM_LENGTH;
 use quinn_proto::congestion::{Controller, ControllerFactory};
 use quinn_proto::crypto::rustls::QuicServerConfig;
 use quinn_proto::{
@@ -22,6 +23,8 @@ const WINDOW_LENGTH: u64 = 4 << 20;
 const INITIAL_RTT: Duration = Duration::from_millis(50);
 /// The most bytes of datagrams that a session queues in each direction.
 const DATAGRAM_QUEUE_LENGTH: usize = 512 << 10;
+/// The most bytes of further packets that are kept for a client whose handshake has not started.
+const INCOMING_BUFFER_LENGTH: u64 = 8 << 10;
 /// Streams carry only HTTP/3's settings and the one request.
 const MAX_STREAM_COUNT: u32 = 8;
 const STREAM_WINDOW_LENGTH: u32 = 16 << 10;
@@ -110,12 +113,13 @@ impl ServerConfig {
         let tls = QuicServerConfig::try_from(create_tls_config(certificate, WEBTRANSPORT_ALPN))
             .expect("the default provider has QUIC's initial cipher suite");
         let mut config = quinn_proto::ServerConfig::with_crypto(Arc::new(tls));
-        config.transport_config(Arc::new(create_transport_config()));
+        config.transport_config(Arc::new(create_transport_config())).incoming_buffer_size(INCOMING_BUFFER_LENGTH);
         Self(Arc::new(config))
     }
 
     pub(super) fn create_endpoint(&self, worker_index: u8, entropy: &mut Entropy) -> Endpoint {
         let mut config = EndpointConfig::default();
+        config.max_udp_payload_size(MAX_DATAGRAM_LENGTH as u16).expect("the length is valid in QUIC");
         config.cid_generator(move || {
             Box::new(SteeredIdGenerator { worker_index, suffix_generator: HashedConnectionIdGenerator::new() })
         });

@@ -1,23 +1,23 @@
 //! The QUIC endpoint of one worker, and its sessions.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::Arc;
 
-use blindrelay_proto::{Entropy, Instant};
-use quinn_proto::{ConnectionHandle, DatagramEvent, Endpoint, Incoming, Transmit};
+use blindrelay_proto::time::find_earliest;
+use blindrelay_proto::{Entropy, Instant, Outbox, Transmit};
+use quinn_proto::{ConnectionHandle, DatagramEvent, Endpoint, Incoming};
 use rustc_hash::FxHashMap;
 
+use super::acceptor::Acceptor;
 use super::clock::to_quic_time;
 use super::config::ServerConfig;
 use super::session::{Phase, Session};
 use crate::admission::SessionTable;
 use crate::session::{Event, SessionId};
 
-/// The most handshakes in progress whose source address is unproven. Further clients must first answer a QUIC retry.
-const MAX_UNVALIDATED_HANDSHAKE_COUNT: usize = 256;
-/// The most packets without a session, such as retries, that wait for [`Server::advance`].
-const MAX_RESPONSE_COUNT: usize = 1024;
+/// This many packets of QUIC's least MTU fit one message.
+const MAX_SEGMENT_COUNT: usize = 50;
 
 struct Entry {
     session: Session,
@@ -37,9 +37,7 @@ pub struct Server {
     timers: BTreeSet<(Instant, SessionId)>,
     /// The sessions that may have events or packets.
     pending_ids: VecDeque<SessionId>,
-    /// Each session in [`Phase::Unvalidated`] holds a clone.
-    unvalidated_slot: Arc<()>,
-    responses: Vec<(Transmit, Vec<u8>)>,
+    acceptor: Acceptor,
     send_buffer: Vec<u8>,
 }
 
@@ -48,75 +46,82 @@ impl Server {
     pub fn new(config: &ServerConfig, worker_index: u8, table: Arc<SessionTable>, entropy: &mut Entropy) -> Self {
         Self {
             endpoint: config.create_endpoint(worker_index, entropy),
+            acceptor: Acceptor::new(table.clone()),
             table,
             entries: FxHashMap::default(),
             timers: BTreeSet::new(),
             pending_ids: VecDeque::new(),
-            unvalidated_slot: Arc::default(),
-            responses: Vec::new(),
             send_buffer: Vec::new(),
         }
     }
 
-    /// Processes a UDP payload that `source` has sent to the local address `destination`.
+    /// Sets how many handshakes start in a second. Further clients wait. `rate` is positive.
+    pub fn set_handshake_rate(&mut self, rate: f64) {
+        self.acceptor.pacer.set_rate(rate);
+    }
+
+    /// Processes a UDP payload from `source`, which it may overwrite. An immediate reply goes to `outbox`.
     pub fn handle_packet(
         &mut self,
         now: Instant,
-        (source, destination): (SocketAddr, Option<IpAddr>),
-        packet: &[u8],
+        source: SocketAddr,
+        packet: &mut [u8],
+        outbox: &mut Outbox,
         handle_event: &mut impl FnMut(SessionId, Event<'_>),
     ) {
-        let mut buffer = Vec::new();
-        let response =
-            match self.endpoint.handle(to_quic_time(now), source, destination, None, packet.into(), &mut buffer) {
-                Some(DatagramEvent::ConnectionEvent(ConnectionHandle(index), event)) => {
-                    if let Some(session) = self.schedule_session(SessionId(index)) {
-                        session.connection.handle_event(event);
-                        session.handle_events(now, &mut |event| handle_event(SessionId(index), event));
-                    }
-                    None
-                }
-                Some(DatagramEvent::NewConnection(incoming)) => self.accept_connection(now, incoming, &mut buffer),
-                Some(DatagramEvent::Response(transmit)) => Some(transmit),
-                None => None,
-            };
-        match response {
-            Some(transmit) if self.responses.len() < MAX_RESPONSE_COUNT => self.responses.push((transmit, buffer)),
-            Some(_) => self.table.count_event("quic_response_queue_full"),
-            None => {}
+        if matches!(packet, [0x80..=0xff, ..]) && !self.acceptor.admit_long_packet(now, source) {
+            return;
         }
+        let mut buffer = Vec::new();
+        let response = match self.endpoint.handle(to_quic_time(now), source, None, None, (*packet).into(), &mut buffer)
+        {
+            Some(DatagramEvent::ConnectionEvent(ConnectionHandle(index), event)) => {
+                if let Some(session) = self.schedule_session(SessionId(index)) {
+                    session.connection.handle_event(event);
+                    session.handle_events(now, &mut |event| handle_event(SessionId(index), event));
+                }
+                None
+            }
+            Some(DatagramEvent::NewConnection(incoming)) => {
+                self.acceptor.handle_incoming(now, incoming, &mut self.endpoint, &mut buffer)
+            }
+            Some(DatagramEvent::Response(transmit)) => Some(transmit),
+            None => None,
+        };
+        response.into_iter().for_each(|transmit| outbox.push(transmit.destination, &buffer[..transmit.size]));
     }
 
-    /// Queues `datagram` for the client of the session `id`. It is dropped if that session is not open.
-    pub fn queue_datagram(&mut self, now: Instant, id: SessionId, datagram: &[u8]) {
+    /// Sends `datagrams` to the client of the session `id`. They are dropped if that session is not open.
+    pub fn send_datagrams(&mut self, now: Instant, id: SessionId, datagrams: Transmit<'_>, _outbox: &mut Outbox) {
         if let Some(session) = self.schedule_session(id) {
-            session.queue_datagram(now, datagram);
+            datagrams.datagrams().for_each(|datagram| session.queue_datagram(now, datagram));
         }
     }
 
     /// Closes the session `id`, and tells its client.
-    pub fn close_session(&mut self, now: Instant, id: SessionId) {
+    pub fn close_session(&mut self, now: Instant, id: SessionId, _outbox: &mut Outbox) {
         if let Some(session) = self.schedule_session(id) {
             session.close(now);
         }
     }
 
     /// Closes all sessions, including those in their handshake.
-    pub fn close_all_sessions(&mut self, now: Instant) {
+    pub fn close_all_sessions(&mut self, now: Instant, outbox: &mut Outbox) {
+        self.acceptor.clear_queues(&mut self.endpoint);
         for id in self.entries.keys().copied().collect::<Vec<_>>() {
-            self.close_session(now, id);
+            self.close_session(now, id, outbox);
         }
     }
 
-    /// Runs the timers that are due, and passes all packets to `send_packets`, at most `max_segment_count` in a call.
-    pub fn advance(
-        &mut self,
-        now: Instant,
-        max_segment_count: usize,
-        handle_event: &mut impl FnMut(SessionId, Event<'_>),
-        mut send_packets: impl FnMut(&Transmit, &[u8]),
-    ) {
-        self.responses.drain(..).for_each(|(transmit, buffer)| send_packets(&transmit, &buffer[..transmit.size]));
+    /// Runs the handshakes and the timers that are due, and appends the resulting packets to `outbox`.
+    pub fn advance(&mut self, now: Instant, outbox: &mut Outbox, handle_event: &mut impl FnMut(SessionId, Event<'_>)) {
+        while let Some((incoming, phase)) = self.acceptor.take_request(now, &mut self.endpoint) {
+            self.start_handshake(now, incoming, phase, outbox);
+        }
+        let mut send_packets = |transmit: &quinn_proto::Transmit, contents: &[u8]| {
+            let packets = contents.chunks(transmit.segment_size.unwrap_or(transmit.size));
+            packets.for_each(|packet| outbox.push(transmit.destination, packet));
+        };
         while let Some(&(_, id)) = self.timers.first().filter(|(time, _)| *time <= now) {
             self.timers.pop_first();
             self.entries.entry(id).and_modify(|entry| entry.timer = None);
@@ -128,7 +133,7 @@ impl Server {
             let Some(entry) = self.entries.get_mut(&id) else { continue };
             entry.is_pending = false;
             entry.session.handle_events(now, &mut |event| handle_event(id, event));
-            entry.session.send_packets(now, max_segment_count, &mut self.send_buffer, &mut send_packets);
+            entry.session.send_packets(now, MAX_SEGMENT_COUNT, &mut self.send_buffer, &mut send_packets);
             let connection = &mut entry.session.connection;
             // A reply holds only new connection IDs, which can wait for the next packet.
             while let Some(event) = connection.poll_endpoint_events() {
@@ -142,8 +147,8 @@ impl Server {
 
     /// Returns when [`advance`](Self::advance) must run next.
     pub fn poll_timeout(&self) -> Option<Instant> {
-        let is_idle = self.pending_ids.is_empty() && self.responses.is_empty();
-        if is_idle { self.timers.first().map(|(time, _)| *time) } else { Some(Instant::ZERO) }
+        let pending_time = (!self.pending_ids.is_empty()).then_some(Instant::ZERO);
+        find_earliest([pending_time, self.timers.first().map(|(time, _)| *time), self.acceptor.poll_timeout()])
     }
 
     /// Returns the session `id`, and makes the next `advance` serve it.
@@ -155,29 +160,17 @@ impl Server {
         Some(&mut entry.session)
     }
 
-    /// Returns the response to a connection that is not accepted, whose bytes are in `buffer`.
-    fn accept_connection(&mut self, now: Instant, incoming: Incoming, buffer: &mut Vec<u8>) -> Option<Transmit> {
-        let address = incoming.remote_address();
-        let phase = if incoming.remote_address_validated() {
-            Phase::admit_client(now, address, &self.table)
-        } else if Arc::strong_count(&self.unvalidated_slot) <= MAX_UNVALIDATED_HANDSHAKE_COUNT {
-            Some(Phase::Unvalidated { _slot: self.unvalidated_slot.clone() })
-        } else {
-            self.table.count_event("quic_retry_sent");
-            let result = self.endpoint.retry(incoming, buffer);
-            return result.map_err(|error| self.endpoint.ignore(error.into_incoming())).ok();
-        };
-        let Some(phase) = phase else { return Some(self.endpoint.refuse(incoming, buffer)) };
-        match self.endpoint.accept(incoming, to_quic_time(now), buffer, None) {
+    fn start_handshake(&mut self, now: Instant, incoming: Incoming, phase: Phase, outbox: &mut Outbox) {
+        let mut buffer = Vec::new();
+        match self.endpoint.accept(incoming, to_quic_time(now), &mut buffer, None) {
             Ok((ConnectionHandle(index), connection)) => {
                 let session = Session::new(now, connection, phase, self.table.clone());
                 self.entries.insert(SessionId(index), Box::new(Entry { session, timer: None, is_pending: false }));
                 self.schedule_session(SessionId(index));
-                None
             }
             Err(error) => {
                 self.table.count_event("handshake_failed");
-                error.response
+                error.response.iter().for_each(|transmit| outbox.push(transmit.destination, &buffer[..transmit.size]));
             }
         }
     }

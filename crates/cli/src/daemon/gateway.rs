@@ -2,30 +2,24 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
-use blindrelay_gateway::{Certificate, Gateway, GatewayConfig, GatewayStats, Limits};
-use blindrelay_net::get_now;
-use blindrelay_net::process::raise_descriptor_limit;
+use blindrelay_gateway::{Gateway, GatewayConfig, Limits};
 use clap::Args;
-use tracing::{info, warn};
+use tracing::info;
 
 use super::metrics::{Health, MetricsServer, Sample};
-use super::{get_unspecified_address, register_stop_flag};
+use super::register_stop_flag;
+use super::tunnels::{CertificateMonitor, add_session_metrics, fit_limits, get_default_address, warn_about_limits};
 use crate::context::Context;
-use crate::expiry::format_time;
 use crate::failure::failure;
 
-const HTTPS_PORT: u16 = 443;
 /// The interval at which the metrics are sampled and the certificate's files are read.
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// A WebSocket session has a TCP socket and a UDP socket.
 const SESSION_DESCRIPTOR_COUNT: usize = 2;
-/// The descriptors that remain for the metrics server and for files.
-const RESERVED_DESCRIPTOR_COUNT: usize = 128;
 
 #[derive(Args)]
 pub struct GatewayOptions {
@@ -61,8 +55,8 @@ pub struct GatewayOptions {
 }
 
 impl GatewayOptions {
-    fn create_config(&self) -> Result<GatewayConfig> {
-        let bind_address = self.listen.unwrap_or_else(|| get_unspecified_address(HTTPS_PORT));
+    fn create_config(&self) -> Result<(GatewayConfig, Option<CertificateMonitor>)> {
+        let bind_address = self.listen.unwrap_or_else(get_default_address);
         if self.no_tls && !bind_address.ip().is_loopback() {
             return Err(failure!(InvalidInput, "--no-tls needs a loopback address in --listen, not {bind_address}"));
         }
@@ -70,44 +64,36 @@ impl GatewayOptions {
         if node_address.ip().is_unspecified() || node_address.ip().is_multicast() || node_address.port() == 0 {
             return Err(failure!(InvalidInput, "--node {node_address} is not a unicast address with a port"));
         }
-        let load_certificate = || Certificate::load(&self.certificate, &self.certificate_key).map(Arc::new);
-        let certificate = (!self.no_tls).then(load_certificate).transpose();
-        let certificate = certificate.map_err(|cause| failure!(InvalidInput, "{cause}"))?;
-        let descriptor_count = raise_descriptor_limit()?.saturating_sub(RESERVED_DESCRIPTOR_COUNT);
+        let load_certificate = || CertificateMonitor::load(&self.certificate, &self.certificate_key);
+        let monitor = (!self.no_tls).then(load_certificate).transpose()?;
+        let certificate = monitor.as_ref().map(|monitor| monitor.certificate.clone());
         let limits = Limits {
-            max_session_count: (descriptor_count / SESSION_DESCRIPTOR_COUNT).min(self.max_sessions as usize),
+            max_session_count: self.max_sessions as usize,
             max_address_session_count: self.max_sessions_per_address as usize,
         };
-        Ok(GatewayConfig { bind_address, node_address, certificate, limits, thread_count: self.threads.into() })
+        let limits = fit_limits(limits, SESSION_DESCRIPTOR_COUNT)?;
+        Ok((
+            GatewayConfig { bind_address, node_address, certificate, limits, thread_count: self.threads.into() },
+            monitor,
+        ))
     }
 }
 
 pub fn run_gateway(context: &Context, options: GatewayOptions) -> Result<()> {
-    let config = options.create_config()?;
+    let (config, certificate) = options.create_config()?;
     let GatewayConfig { bind_address, limits, .. } = config;
-    let certificate = config.certificate.clone();
     let gateway = Gateway::start(config).with_context(|| format!("cannot listen on {bind_address}"))?;
     let metrics = MetricsServer::start(options.metrics)?;
     let is_stop_requested = register_stop_flag()?;
     context.output.start_log_thread()?;
-    if limits.max_session_count < options.max_sessions as usize {
-        warn!(session_limit = limits.max_session_count, "the limit of open files is too low for --max-sessions");
-    }
+    warn_about_limits(limits, options.max_sessions as usize);
     info!(port = gateway.local_address().port(), thread_count = options.threads, "the gateway started");
 
     let mut health = Health::Starting;
-    let mut reload_error = None;
     while !is_stop_requested.load(Ordering::Relaxed) {
         anyhow::ensure!(!gateway.has_failed(), "a thread of the gateway has failed");
-        let mut sample = create_sample(gateway.get_stats(), limits);
-        if let Some(certificate) = &certificate {
-            reload_certificate(certificate, &mut reload_error);
-            let expiry = certificate.get_expiry();
-            sample.gauges.push(("certificate_expiry_timestamp_seconds", "When the TLS certificate expires", expiry.0));
-            if get_now().wall > expiry {
-                sample.health = Health::CertificateExpired;
-            }
-        }
+        let mut sample = create_sample(&gateway);
+        certificate.iter().for_each(|certificate| certificate.update_sample(&mut sample));
         let previous_health = std::mem::replace(&mut health, sample.health);
         metrics.set_sample(sample);
         if health != previous_health {
@@ -118,30 +104,18 @@ pub fn run_gateway(context: &Context, options: GatewayOptions) -> Result<()> {
     Ok(())
 }
 
-/// Logs a new certificate, and an error that differs from `previous_error`.
-fn reload_certificate(certificate: &Certificate, previous_error: &mut Option<String>) {
-    let result = certificate.reload_files().map_err(|error| error.to_string());
-    match &result {
-        Ok(true) => info!(expiry = format_time(certificate.get_expiry()), "the certificate was reloaded"),
-        Err(error) if previous_error.as_ref() != Some(error) => warn!(error, "the previous certificate stays in use"),
-        _ => {}
-    }
-    *previous_error = result.err();
-}
-
-fn create_sample(stats: GatewayStats, limits: Limits) -> Sample {
-    Sample {
+fn create_sample(gateway: &Gateway) -> Sample {
+    let stats = gateway.get_stats();
+    let mut sample = Sample {
         health: Health::Serving,
-        gauges: vec![
-            ("webtransport_sessions", "Open WebTransport sessions", stats.web_transport_session_count as u64),
-            ("websocket_sessions", "Open WebSocket sessions", stats.web_socket_session_count as u64),
-            ("session_limit", "The number of sessions at which clients are refused", limits.max_session_count as u64),
-        ],
+        gauges: Vec::new(),
         measurements: Vec::new(),
         totals: vec![
             ("node_sent_bytes", "UDP payload sent to the node", stats.node_sent_bytes),
             ("node_received_bytes", "UDP payload received from the node", stats.node_received_bytes),
         ],
-        events: stats.counters,
-    }
+        events: Default::default(),
+    };
+    add_session_metrics(gateway.sessions(), &mut sample);
+    sample
 }

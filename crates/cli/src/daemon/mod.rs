@@ -7,6 +7,7 @@ mod manifest;
 pub mod metrics;
 pub mod relay;
 pub mod roster;
+mod tunnels;
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::path::{Path, PathBuf};

@@ -1,6 +1,13 @@
 //! `relay`.
 
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::rc::Rc;
+use std::sync::Arc;
+
 use anyhow::{Context as _, Result, ensure};
+use blindrelay_carrier::listener::ListenerGroup;
+use blindrelay_carrier::{Limits, SessionTable};
 use blindrelay_proto::{ManifestId, Reachable, Trust};
 use blindrelay_relay::server::{Server, ServerConfig};
 use clap::Args;
@@ -8,6 +15,7 @@ use tracing::info;
 
 use super::manifest::refresh_trust;
 use super::metrics::{Health, Sample};
+use super::tunnels::{CertificateMonitor, add_session_metrics, fit_limits, get_default_address, warn_about_limits};
 use super::{Monitor, NodeKeyOption, NodeOptions, NodeSetup, Service, StopReason};
 use crate::context::Context;
 
@@ -29,12 +37,55 @@ pub struct RelayOptions {
     /// Send at most this many megabits of UDP payload per second; the newest viewers lose their video first
     #[arg(long, value_name = "MBPS", value_parser = clap::value_parser!(u32).range(1..))]
     max_egress_mbps: Option<u32>,
+    #[command(flatten)]
+    browsers: BrowserOptions,
+}
+
+#[derive(Args)]
+#[command(next_help_heading = "Browsers")]
+struct BrowserOptions {
+    /// Serve WebTransport and WebSocket with this TLS certificate chain in PEM format; the relay follows changes of the file
+    #[arg(long, value_name = "FILE")]
+    certificate: Option<PathBuf>,
+    /// The certificate's private key in PEM format; the relay follows changes of the file
+    #[arg(long, value_name = "FILE", default_value = "privkey.pem", requires = "certificate")]
+    certificate_key: PathBuf,
+    /// The address to listen on: UDP for WebTransport and TCP for WebSocket [default: port 443 on all interfaces]
+    #[arg(long, value_name = "ADDRESS", requires = "certificate")]
+    https_listen: Option<SocketAddr>,
+    /// The most sessions in all [default: 20000 for each thread]
+    #[arg(long, value_name = "COUNT", requires = "certificate", value_parser = clap::value_parser!(u32).range(1..))]
+    max_sessions: Option<u32>,
+    /// The most sessions of one IPv4 address or IPv6 /64 prefix
+    #[arg(long, value_name = "COUNT", default_value_t = Limits::DEFAULT.max_address_session_count as u32,
+        requires = "certificate", value_parser = clap::value_parser!(u32).range(1..))]
+    max_sessions_per_address: u32,
+}
+
+impl RelayOptions {
+    fn get_max_session_count(&self) -> usize {
+        let default_count = Limits::DEFAULT.max_session_count * usize::from(self.threads);
+        self.browsers.max_sessions.map_or(default_count, |count| count as usize)
+    }
+
+    fn bind_listeners(&self, monitor: &CertificateMonitor) -> Result<ListenerGroup> {
+        let address = self.browsers.https_listen.unwrap_or_else(get_default_address);
+        let limits = Limits {
+            max_session_count: self.get_max_session_count(),
+            max_address_session_count: self.browsers.max_sessions_per_address as usize,
+        };
+        ListenerGroup::bind(address, self.threads, Some(monitor.certificate.clone()), fit_limits(limits, 1)?)
+            .with_context(|| format!("cannot listen for browsers on {address}"))
+    }
 }
 
 struct RelayService {
     server: Server,
     health: Health,
     max_viewer_count: usize,
+    /// Both are `None` without `--certificate`.
+    certificate: Option<Rc<CertificateMonitor>>,
+    sessions: Option<Arc<SessionTable>>,
 }
 
 impl Service for RelayService {
@@ -42,7 +93,7 @@ impl Service for RelayService {
         let stats = self.server.get_stats();
         ensure!(self.server.is_running(), "a worker thread panicked");
         let round_trip = stats.viewer_links.get_mean_round_trip();
-        let sample = Sample {
+        let mut sample = Sample {
             health: self.health,
             gauges: vec![
                 ("viewers", "Links of viewers", stats.viewer_count as u64),
@@ -77,10 +128,12 @@ impl Service for RelayService {
             ],
             events: stats.counters,
         };
+        self.sessions.iter().for_each(|table| add_session_metrics(table, &mut sample));
+        self.certificate.iter().for_each(|certificate| certificate.update_sample(&mut sample));
         Ok(sample)
     }
 
-    fn take_manifest_source(&self) -> Option<[std::net::SocketAddr; 2]> {
+    fn take_manifest_source(&self) -> Option<[SocketAddr; 2]> {
         self.server.take_manifest_source()
     }
 
@@ -97,34 +150,45 @@ impl Service for RelayService {
     }
 }
 
-fn start_service(options: &RelayOptions, setup: &NodeSetup) -> Result<RelayService> {
+fn start_service(
+    options: &RelayOptions,
+    setup: &NodeSetup,
+    certificate: Option<Rc<CertificateMonitor>>,
+) -> Result<RelayService> {
     let default_viewer_count = DEFAULT_VIEWERS_PER_THREAD * usize::from(options.threads);
     let max_viewer_count = options.max_viewers.map_or(default_viewer_count, |count| count as usize);
-    let server = Server::start(ServerConfig {
+    let listeners = certificate.as_ref().map(|monitor| options.bind_listeners(monitor)).transpose()?;
+    let sessions = listeners.as_ref().map(|listeners| listeners.table.clone());
+    let config = ServerConfig {
         identity: setup.identity.clone(),
         trust: setup.trust.clone(),
         bind_address: setup.bind_address,
         worker_count: options.threads,
         max_viewer_count,
         max_egress_rate: options.max_egress_mbps.map(|mbps| f64::from(mbps) * 1e6 / 8.0),
-    })
-    .with_context(|| format!("cannot listen on UDP {}", setup.bind_address))?;
-    Ok(RelayService { server, health: Health::Serving, max_viewer_count })
+    };
+    let server = Server::start_with(config, listeners, |relay, _| relay)
+        .with_context(|| format!("cannot listen on UDP {}", setup.bind_address))?;
+    Ok(RelayService { server, health: Health::Serving, max_viewer_count, certificate, sessions })
 }
 
 pub fn run_relay(context: &Context, options: RelayOptions) -> Result<()> {
     let mut setup = options.node.load_setup(&options.key, "relay", |manifest| {
         manifest.relays.iter().flat_map(Reachable::list_contacts).collect()
     })?;
+    let load_certificate = |path| CertificateMonitor::load(path, &options.browsers.certificate_key).map(Rc::new);
+    let certificate = options.browsers.certificate.as_deref().map(load_certificate).transpose()?;
     // The file may be a backup, or lack a revocation that was pushed while the relay was down.
     setup.update_trust(refresh_trust(setup.trust.clone())?);
-    let mut service = start_service(&options, &setup)?;
+    let mut service = start_service(&options, &setup, certificate.clone())?;
     let mut monitor = Monitor::start(context, &options.node, &setup)?;
+    service.sessions.iter().for_each(|table| warn_about_limits(table.limits(), options.get_max_session_count()));
     info!(port = service.server.local_address().port(), thread_count = options.threads, "the relay started");
     while monitor.run_until_stop(&service, &mut setup)? == StopReason::AddressChange {
+        service.server.close_listeners();
         // The previous server gives its clients the manifest while it drains, unless its port is needed.
         let previous = Some(service.server).filter(|server| server.local_address().port() != setup.bind_address.port());
-        service = start_service(&options, &setup)?;
+        service = start_service(&options, &setup, certificate.clone())?;
         monitor.attach_service(&service, &options.node, &setup);
         if let Some(previous) = previous {
             previous.start_drain();

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
-use crate::support::{BINARY, Cluster, Port, Process, wait_until};
+use crate::support::{BINARY, Cluster, Port, Process, Workspace, fetch_path, wait_until};
 
 const GATEWAY_NAME: &str = "gateway.invalid";
 
@@ -64,6 +64,16 @@ fn spawn_receiver(
     });
 }
 
+/// Writes a new self-signed certificate for `host` to `workspace`, and returns the suffix of a URL that pins it.
+fn write_certificate(workspace: &Workspace, host: &str) -> String {
+    let certificate = rcgen::generate_simple_self_signed([host.to_owned()]).unwrap();
+    workspace.write_file("fullchain.pem", certificate.cert.pem());
+    workspace.write_file("privkey.pem", certificate.signing_key.serialize_pem());
+    let mut hasher = blindrelay_crypto::Sha256::default();
+    hasher.update(certificate.cert.der());
+    format!("#sha256={}", data_encoding::HEXLOWER.encode(&hasher.finish()))
+}
+
 /// Relays and one roster node, each behind a closed firewall and with a gateway.
 struct BlockedCluster {
     cluster: Cluster,
@@ -79,12 +89,7 @@ impl BlockedCluster {
 
     fn start_with_relays(relay_count: usize, host: &str, is_pinned: bool) -> Self {
         let mut cluster = Cluster::create(relay_count, 1);
-        let certificate = rcgen::generate_simple_self_signed([host.to_owned()]).unwrap();
-        cluster.write_file("fullchain.pem", certificate.cert.pem());
-        cluster.write_file("privkey.pem", certificate.signing_key.serialize_pem());
-        let mut hasher = blindrelay_crypto::Sha256::default();
-        hasher.update(certificate.cert.der());
-        let pin = format!("#sha256={}", data_encoding::HEXLOWER.encode(&hasher.finish()));
+        let pin = write_certificate(&cluster, host);
 
         let mut hosts = cluster.read_file("hosts.txt");
         let mut firewalls = Vec::new();
@@ -168,6 +173,53 @@ fn every_client_falls_back_to_tcp_and_returns_to_udp() {
     listener.wait_for_state("ended");
     cluster.run_command("subscriber remove ada@example.org --channel news --timeout 60s");
     viewer.assert_exit(4);
+}
+
+#[test]
+fn relay_with_a_certificate_serves_every_client_without_a_gateway() {
+    let BlockedCluster { mut cluster, firewalls, mut gateways } = BlockedCluster::start("127.0.0.1", true);
+    let (gateway, node_port, port) = gateways.remove(0);
+    drop(gateway);
+    ["fullchain.pem", "privkey.pem"].into_iter().for_each(|name| {
+        cluster.relays[0].workspace.write_file(name, cluster.read_file(name));
+    });
+    let addresses = format!("--listen 127.0.0.1:{} --https-listen 127.0.0.1:{}", node_port.number, port.number);
+    cluster.relays[0].start_process(&format!("{addresses} --certificate fullchain.pem --threads 3"));
+    firewalls[1].set_open(true);
+    cluster.wait_for_status(|status| status["healthy"] == true);
+    let _publisher = cluster.start_publisher("");
+    let viewer = cluster.start_viewer("ada", "");
+    let (listener, caller) = cluster.start_call("", "");
+    [&viewer, &listener, &caller].into_iter().for_each(Process::wait_for_frames);
+    let (_, metrics) = fetch_path(node_port.number, "/metrics");
+    let session_count = metrics.lines().find_map(|line| line.strip_prefix("blindrelay_websocket_sessions "));
+    assert!(session_count.unwrap().parse::<u32>().unwrap() >= 4, "{metrics}");
+}
+
+#[test]
+fn relay_serves_both_carriers_after_a_new_certificate_and_a_new_port() {
+    let mut cluster = Cluster::create(1, 1);
+    let [https_port, new_port] = [(); 2].map(|()| Port::reserve());
+    let (hosts, old_address) = (cluster.read_file("hosts.txt"), format!("{} ", cluster.relays[0].address));
+    let sign_manifest = |cluster: &Cluster, port: u16| {
+        let url =
+            format!("127.0.0.1:{}/{}", https_port.number, write_certificate(&cluster.relays[0].workspace, "127.0.0.1"));
+        cluster.write_file(
+            "hosts.txt",
+            hosts.replace(&old_address, &format!("127.0.0.1:{port} https://{url} wss://{url} ")),
+        );
+        cluster.run_command("manifest sign hosts.txt");
+        cluster.iter_nodes().for_each(|node| cluster.copy_manifest(node));
+    };
+    let is_serving = |status: &serde_json::Value| {
+        status["healthy"] == true && [0, 1].iter().all(|index| status["gateways"][index]["state"] == "serving")
+    };
+    sign_manifest(&cluster, cluster.relays[0].address.port());
+    cluster.start_nodes(&format!("--certificate fullchain.pem --https-listen 127.0.0.1:{}", https_port.number));
+    cluster.wait_for_status(is_serving);
+    sign_manifest(&cluster, new_port.number);
+    cluster.wait_for_status(is_serving);
+    cluster.relays[0].process().wait_for_stderr("the certificate was reloaded");
 }
 
 #[test]

@@ -16,7 +16,8 @@ use socket2::{SockAddr, SockRef};
 use super::control::ControlBuffer;
 use super::reply_addresses::ReplyAddresses;
 use super::{
-    MAX_DATAGRAM_LENGTH, MAX_MESSAGE_LENGTH, RECEIVE_BATCH_SIZE, ReceiveBuffer, SendWait, Socket, normalize_address,
+    MAX_DATAGRAM_LENGTH, MAX_MESSAGE_LENGTH, Protocol, RECEIVE_BATCH_SIZE, ReceiveBuffer, SendWait, Socket,
+    normalize_address,
 };
 use crate::clock::get_instant;
 use crate::system::check_result;
@@ -98,7 +99,7 @@ pub(super) fn attach_steering_program(socket: &UdpSocket, load_key: (u32, u32), 
 }
 
 /// Selects the socket of a group by the first byte of a QUIC packet's destination connection ID, modulo `socket_count`.
-pub fn steer_quic_packets(socket: &impl AsRawFd, socket_count: u8) -> io::Result<()> {
+fn steer_quic_packets(socket: &impl AsRawFd, socket_count: u8) -> io::Result<()> {
     let load_byte = |index| create_instruction((libc::BPF_LD | libc::BPF_B | libc::BPF_ABS, index));
     // The ID starts at byte 1 of a short header, and at byte 6 of a long one, whose first bit is set (RFC 8999).
     let load_key = [
@@ -123,7 +124,7 @@ fn attach_program(socket: &impl AsRawFd, load_key: &[libc::sock_filter], socket_
 }
 
 /// Returns how many datagrams the kernel has dropped from the full receive buffer of `socket`.
-pub fn read_drop_count(socket: &UdpSocket) -> Option<u32> {
+pub(super) fn read_drop_count(socket: &UdpSocket) -> Option<u32> {
     read_memory_info(socket).map(|values| values[libc::SK_MEMINFO_DROPS as usize])
 }
 
@@ -145,7 +146,11 @@ pub(super) fn read_memory_info(socket: &UdpSocket) -> Option<[u32; MEMORY_INFO_C
 }
 
 impl Socket {
-    pub(super) fn bind_steered_group(address: SocketAddr, socket_count: u8) -> io::Result<Vec<Self>> {
+    pub(super) fn bind_steered_group(
+        address: SocketAddr,
+        socket_count: u8,
+        protocol: Protocol,
+    ) -> io::Result<Vec<Self>> {
         // The first socket sets SO_REUSEPORT only after binding. Otherwise it would join another process's group.
         let first = Self::bind_with(address, |_| Ok(()))?;
         SockRef::from(&first.socket).set_reuse_port(true)?;
@@ -156,7 +161,10 @@ impl Socket {
             sockets.push(Self::bind_with(address, |socket| socket.set_reuse_port(true))?);
         }
         let load_byte = (libc::BPF_LD | libc::BPF_B | libc::BPF_ABS, STEERING_INDEX as u32);
-        attach_steering_program(&sockets[0].socket, load_byte, socket_count.into())?;
+        match protocol {
+            Protocol::Link => attach_steering_program(&sockets[0].socket, load_byte, socket_count.into())?,
+            Protocol::Quic => steer_quic_packets(&sockets[0].socket, socket_count)?,
+        }
         Ok(sockets)
     }
 
@@ -194,7 +202,7 @@ impl Socket {
                         self.counters.increment("socket_neighbor_lookup_failed");
                     }
                 }
-                let transmit = split_message(&mut remainder, self.offload.has_segmentation);
+                let transmit = split_message(&mut remainder, self.offload.has_segmentation, self.protocol);
                 let Some(transmit) = self.filter_message(transmit) else { continue };
                 messages.push(self.prepare_message(transmit));
                 if messages.len() == SEND_BATCH_SIZE {
@@ -326,10 +334,11 @@ impl Socket {
 /// Removes and returns the leading datagrams of `remainder` that can share one message.
 ///
 /// Over loopback and virtual devices a message reaches the receiver unsegmented, and its first datagram selects the
-/// socket of a group for all. So a message ends where the steering byte changes.
-fn split_message<'a>(remainder: &mut Transmit<'a>, has_segmentation: bool) -> Transmit<'a> {
+/// socket of a group for all. So a message of links ends where the steering byte changes. A browser has one socket.
+fn split_message<'a>(remainder: &mut Transmit<'a>, has_segmentation: bool, protocol: Protocol) -> Transmit<'a> {
     let steering = remainder.contents.get(STEERING_INDEX);
-    let is_compatible = |datagram: &&[u8]| has_segmentation && datagram.get(STEERING_INDEX) == steering;
+    let is_compatible =
+        |datagram: &&[u8]| has_segmentation && (protocol == Protocol::Quic || datagram.get(STEERING_INDEX) == steering);
     let datagram_count = 1 + remainder.datagrams().skip(1).take_while(is_compatible).count();
     let length = remainder.contents.len().min(datagram_count * remainder.segment_length);
     let (contents, rest) = remainder.contents.split_at(length);

@@ -24,10 +24,6 @@ use socket2::{Domain, Type};
 
 #[cfg(target_os = "linux")]
 pub use self::burst_receiver::{BurstReceiver, TimedDatagram};
-#[cfg(target_os = "linux")]
-pub use self::linux::{read_drop_count, steer_quic_packets};
-#[cfg(not(target_os = "linux"))]
-pub use self::portable::read_drop_count;
 use crate::system::poll_descriptors;
 
 /// The size requested for each kernel buffer. Linux caps it at `net.core.rmem_max` and `net.core.wmem_max`.
@@ -48,6 +44,13 @@ impl Default for ReceiveBuffer {
     }
 }
 
+/// The protocol of a socket's datagrams. It determines which of their bytes selects a socket of a group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Protocol {
+    Link,
+    Quic,
+}
+
 /// A non-blocking, unconnected UDP socket. Errors that concern single datagrams are counted, not returned.
 ///
 /// IPv4 peers always appear as IPv4 addresses, also on a dual-stack socket. On Linux, a socket with a fixed port on all
@@ -56,6 +59,7 @@ impl Default for ReceiveBuffer {
 pub struct Socket {
     socket: UdpSocket,
     local_address: SocketAddr,
+    protocol: Protocol,
     #[cfg(target_os = "linux")]
     offload: linux::Offload,
     #[cfg(target_os = "linux")]
@@ -83,14 +87,28 @@ impl Socket {
     ///
     /// Fails if the address is in use, also by another group. More than one socket needs Linux.
     pub fn bind_group(address: SocketAddr, socket_count: u8) -> io::Result<Vec<Self>> {
-        match socket_count {
-            1 => Ok(vec![Self::bind(address)?]),
+        Self::bind_protocol_group(address, socket_count, Protocol::Link)
+    }
+
+    /// Like [`bind_group`](Self::bind_group), for QUIC: the first byte of a packet's connection ID selects the socket.
+    pub fn bind_quic_group(address: SocketAddr, socket_count: u8) -> io::Result<Vec<Self>> {
+        Self::bind_protocol_group(address, socket_count, Protocol::Quic)
+    }
+
+    fn bind_protocol_group(address: SocketAddr, socket_count: u8, protocol: Protocol) -> io::Result<Vec<Self>> {
+        let mut sockets = match socket_count {
+            // A browser's packets are rarely merged, and without offload a batch of them takes few pages.
+            1 if protocol == Protocol::Quic => vec![Self::bind_with(address, |_| Ok(()))?],
+            1 => vec![Self::bind(address)?],
             #[cfg(target_os = "linux")]
-            2.. => Self::bind_steered_group(address, socket_count),
+            2.. => Self::bind_steered_group(address, socket_count, protocol)?,
             _ => {
-                Err(io::Error::new(io::ErrorKind::InvalidInput, format!("socket_count {socket_count} is unsupported")))
+                let message = format!("socket_count {socket_count} is unsupported");
+                return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
             }
-        }
+        };
+        sockets.iter_mut().for_each(|socket| socket.protocol = protocol);
+        Ok(sockets)
     }
 
     fn bind_with(address: SocketAddr, configure: impl FnOnce(&socket2::Socket) -> io::Result<()>) -> io::Result<Self> {
@@ -103,6 +121,7 @@ impl Socket {
         })?;
         Ok(Self {
             local_address: socket.local_addr()?,
+            protocol: Protocol::Link,
             #[cfg(target_os = "linux")]
             offload: linux::configure_socket(&socket),
             #[cfg(target_os = "linux")]

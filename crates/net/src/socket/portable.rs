@@ -67,8 +67,3 @@ impl Socket {
         self.receive_individually(buffer, handle_datagram)
     }
 }
-
-/// Returns `None`: only Linux reports the drops of a full receive buffer.
-pub fn read_drop_count(_socket: &std::net::UdpSocket) -> Option<u32> {
-    None
-}

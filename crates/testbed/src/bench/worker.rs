@@ -12,7 +12,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context as _, bail, ensure};
-use blindrelay_gateway::{Certificate, Gateway, GatewayConfig};
+use blindrelay_carrier::listener::ListenerGroup;
 use blindrelay_net::process::raise_descriptor_limit;
 use blindrelay_net::{EventLoop, Socket, get_now};
 use blindrelay_proto::{Counters, Entropy, Instant, Node, Now, Outbox};
@@ -27,7 +27,9 @@ use super::generator_loop::run_generator;
 use super::pipe::{Instruction, Job, Status, WorkerConfig, read_messages, write_message};
 use super::placement::pin_thread;
 use crate::actor::{Colluder, Context, Credentials, Generator, ServerActor};
-use crate::plan::{DRAIN_TIMEOUT, Deployment, Fault, Member, Plan, SESSION_LIMITS, create_generator};
+use crate::plan::{
+    DRAIN_TIMEOUT, Deployment, Fault, Member, Plan, SESSION_LIMITS, create_certificate, create_generator,
+};
 use crate::record::{Record, RelaySample};
 use crate::tamper::{SAMPLED_BYTES_PER_SECOND, TapHandle};
 
@@ -142,7 +144,11 @@ impl Worker {
         record.append_to(&mut File::options().append(true).open(&self.config.record_path)?)
     }
 
-    fn start_relay(&self, member: Member) -> anyhow::Result<Server<ServerActor<RelayNode>>> {
+    fn start_relay(
+        &self,
+        member: Member,
+        listeners: Option<ListenerGroup>,
+    ) -> anyhow::Result<Server<ServerActor<RelayNode>>> {
         let (scenario, deployment) = (&self.context.plan.scenario, &self.context.deployment);
         let bind_address = self.get_bind_address(member);
         let config = ServerConfig {
@@ -162,27 +168,16 @@ impl Worker {
             relay.set_tap(tap.create_tap(Box::new(BufWriter::new(traffic.clone())), SAMPLED_BYTES_PER_SECOND));
             self.wrap_server(member, worker_index, relay, Some(tap))
         };
-        Server::start_with(config, wrap_relay).with_context(|| format!("cannot listen on {bind_address}"))
+        Server::start_with(config, listeners, wrap_relay).with_context(|| format!("cannot listen on {bind_address}"))
     }
 
-    /// Starts the gateway of the relay `member`. Within the relay's process, it shares that one's CPUs, usage and faults.
-    fn start_gateway(&self, member: Member) -> anyhow::Result<Gateway> {
-        let generated = rcgen::generate_simple_self_signed([])?;
-        let path = self.config.directory.join("certificate.pem");
-        std::fs::write(&path, generated.cert.pem() + &generated.signing_key.serialize_pem())?;
-        let mut node_address = self.get_bind_address(member);
-        let bind_address = self.context.deployment.topology.get_gateway_address(node_address);
-        if node_address.ip().is_unspecified() {
-            node_address.set_ip(std::net::Ipv4Addr::LOCALHOST.into());
-        }
-        let config = GatewayConfig {
-            bind_address,
-            node_address,
-            certificate: Some(Arc::new(Certificate::load(&path, &path)?)),
-            limits: SESSION_LIMITS,
-            thread_count: self.context.plan.scenario.cluster.relay_thread_count.into(),
-        };
-        Gateway::start(config).with_context(|| format!("cannot listen on {bind_address}"))
+    /// Binds the address at which the relay `member` serves browsers.
+    fn bind_listeners(&self, member: Member) -> anyhow::Result<ListenerGroup> {
+        let address = self.context.deployment.topology.get_gateway_address(self.get_bind_address(member));
+        let certificate = create_certificate(&rcgen::PKCS_ECDSA_P256_SHA256);
+        let thread_count = self.context.plan.scenario.cluster.relay_thread_count;
+        ListenerGroup::bind(address, thread_count, Some(certificate), SESSION_LIMITS)
+            .with_context(|| format!("cannot listen on {address}"))
     }
 
     /// Runs a colluding viewer for each worker of the relay `index`, until the process exits.
@@ -205,8 +200,10 @@ impl Worker {
         let (member, context) = (Member::Relay(index), &self.context);
         let is_terminated = Arc::new(AtomicBool::new(false));
         signal_hook::flag::register(signal_hook::consts::SIGTERM, is_terminated.clone())?;
-        let server = self.start_relay(member)?;
-        let gateway = context.plan.scenario.network.has_browsers().then(|| self.start_gateway(member)).transpose()?;
+        let listeners =
+            context.plan.scenario.network.has_browsers().then(|| self.bind_listeners(member)).transpose()?;
+        let sessions = listeners.as_ref().map(|listeners| listeners.table.clone());
+        let server = self.start_relay(member, listeners)?;
         let (mut next_load, mut next_sample, mut has_colluders) = (Instant::ZERO, context.origin, false);
         let mut needs_colluders = self.earlier_faults.iter().any(|fault| fault.is_forged_by(member));
         let mut saved_counters = Counters::default();
@@ -215,7 +212,7 @@ impl Worker {
             let forgery_counts =
                 server.call_workers(|actor, _| actor.tap().map_or(0, TapHandle::get_keyed_forgery_count));
             counters.add("keyed_forgery", forgery_counts.iter().sum());
-            gateway.iter().for_each(|gateway| counters.merge(&gateway.get_stats().counters));
+            sessions.iter().for_each(|table| counters.merge(&table.get_counters()));
             let mut increments = Counters::default();
             for (reason, count) in counters.iter() {
                 increments.add(reason, count.saturating_sub(saved_counters.get(reason)));

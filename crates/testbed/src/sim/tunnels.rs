@@ -6,9 +6,9 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use blindrelay_carrier::web_transport::{Server, ServerConfig};
-use blindrelay_carrier::{Carrier, Event, SessionId, SessionTable, TunnelSwitch, WorkerWaker};
+use blindrelay_carrier::{Carrier, Event, SessionTable, TunnelSwitch, WorkerWaker};
 use blindrelay_proto::time::find_earliest;
-use blindrelay_proto::{Counters, Entropy, Instant, Outbox, Transmit};
+use blindrelay_proto::{Counters, Entropy, Instant, Outbox};
 
 use crate::plan::{SESSION_LIMITS, create_certificate};
 
@@ -16,10 +16,8 @@ pub(super) struct Tunnels {
     /// One for each worker.
     servers: Vec<(Server, TunnelSwitch)>,
     table: Arc<SessionTable>,
-}
-
-fn queue_datagrams(server: &mut Server, now: Instant, id: SessionId, transmit: Transmit<'_>) {
-    transmit.datagrams().for_each(|datagram| server.queue_datagram(now, id, datagram));
+    /// The QUIC packets since the last `advance`.
+    packets: Outbox,
 }
 
 impl Tunnels {
@@ -29,7 +27,7 @@ impl Tunnels {
         let table = Arc::new(SessionTable::new(SESSION_LIMITS));
         let switches = TunnelSwitch::create_group((0..worker_count).map(|_| Box::new(|| {}) as WorkerWaker), &table);
         let servers = (0..worker_count).map(|index| Server::new(&config, index, table.clone(), entropy));
-        Self { servers: servers.zip(switches).collect(), table }
+        Self { servers: servers.zip(switches).collect(), table, packets: Outbox::default() }
     }
 
     /// Passes each datagram in the QUIC `packet` to `handle_datagram`, with the index of its worker and its source.
@@ -37,14 +35,14 @@ impl Tunnels {
         &mut self,
         now: Instant,
         source: SocketAddr,
-        packet: &[u8],
+        packet: &mut [u8],
         mut handle_datagram: impl FnMut(usize, SocketAddr, &mut [u8]),
     ) {
         // The first byte of the connection ID, in a long or a short header.
         let ([0x80..=0xff, _, _, _, _, _, steering_byte, ..] | [_, steering_byte, ..]) = *packet else { return };
         let index = usize::from(steering_byte) % self.servers.len();
         let (server, switch) = &mut self.servers[index];
-        server.handle_packet(now, (source, None), packet, &mut |id, event| {
+        server.handle_packet(now, source, packet, &mut self.packets, &mut |id, event| {
             switch.handle_event((Carrier::WebTransport, id), event, |source, datagram| {
                 handle_datagram(index, source, datagram)
             });
@@ -55,7 +53,7 @@ impl Tunnels {
     pub fn route_outbox(&mut self, now: Instant, index: usize, accepts_viewers: bool, outbox: &mut Outbox) {
         let (server, switch) = &mut self.servers[index];
         switch.accepts_viewers = accepts_viewers;
-        switch.route_outbox(outbox, |_, id, transmit| queue_datagrams(server, now, id, transmit));
+        switch.route_outbox(outbox, |_, id, transmit| server.send_datagrams(now, id, transmit, &mut self.packets));
     }
 
     /// Passes on what the workers have for each other, and appends all QUIC packets that are due to `outbox`.
@@ -67,11 +65,17 @@ impl Tunnels {
     ) {
         for (index, (server, switch)) in self.servers.iter_mut().enumerate() {
             let mut deliver = |source, datagram: &mut [u8]| handle_datagram(index, source, datagram);
-            switch.read_mailbox(&mut deliver, |_, id, transmit| queue_datagrams(server, now, id, transmit));
+            switch.read_mailbox(&mut deliver, |_, id, transmit| {
+                server.send_datagrams(now, id, transmit, &mut self.packets)
+            });
             let mut handle_event =
                 |id, event: Event<'_>| switch.handle_event((Carrier::WebTransport, id), event, &mut deliver);
-            server.advance(now, 1, &mut handle_event, |transmit, packet| outbox.push(transmit.destination, packet));
+            server.advance(now, &mut self.packets, &mut handle_event);
         }
+        for transmit in self.packets.iter() {
+            transmit.datagrams().for_each(|packet| outbox.push(transmit.destination, packet));
+        }
+        self.packets.clear();
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
@@ -79,7 +83,7 @@ impl Tunnels {
             .servers
             .iter()
             .map(|(server, switch)| switch.has_mail().then_some(Instant::ZERO).or(server.poll_timeout()));
-        find_earliest(timeouts)
+        find_earliest(timeouts.chain([(!self.packets.is_empty()).then_some(Instant::ZERO)]))
     }
 
     pub fn get_counters(&self) -> Counters {
