@@ -74,6 +74,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The key distributor {{ $labels.instance }} is not serving."
+      - alert: BlindrelayMembershipDown
+        expr: up{job="blindrelay-membership"} == 0 or blindrelay_serving{job="blindrelay-membership"} == 0
+        for: 15s
+        labels: { severity: warning }
+        annotations:
+          summary: "The membership service {{ $labels.instance }} is not serving."
       - alert: BlindrelayGatewayDown
         expr: up{job="blindrelay-gateway"} == 0 or blindrelay_serving{job="blindrelay-gateway"} == 0
         for: 15s

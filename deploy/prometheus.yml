@@ -18,6 +18,9 @@ scrape_configs:
   - job_name: blindrelay-distributor
     static_configs:
       - targets: ["10.0.0.31:7402", "10.0.0.32:7402"]
+  - job_name: blindrelay-membership
+    static_configs:
+      - targets: ["10.0.0.41:7481", "10.0.0.42:7481"]
   - job_name: blindrelay-publisher
     static_configs:
       - targets: ["10.0.0.21:7410"]

@@ -22,6 +22,7 @@ of its time, and its figures are not updated. The [docs](../README.md#documentat
 | [roster](roster.md) | Max-registers without a leader, as of format version 1 |
 | [roster-history](roster-history.md) | Why a publisher's start does not depend on earlier removals |
 | [roster-data-loss](roster-data-loss.md) | Detecting lost databases |
+| [membership-service](membership-service.md) | Ordering webhooks on max-registers |
 | [readmission-order](readmission-order.md) | Why readmissions take no serial from a clock |
 | [power-loss](power-loss.md) | The roster under power loss on separate machines |
 | [wire-version-4](wire-version-4.md) | Feature bits, resumption tokens, keyframe requests, and reserved layouts |

@@ -22,4 +22,4 @@ pub mod web_transport;
 pub use self::admission::{Carrier, ClientAddress, Limits, SessionTable};
 pub use self::session::{Event, SessionId};
 pub use self::switch::{TunnelSwitch, WorkerWaker};
-pub use self::tls::CertificateResolver;
+pub use self::tls::{CertificateResolver, create_tls_config};

@@ -73,6 +73,7 @@ pub fn get_role_name(role: Role) -> &'static str {
         Role::Reporter => "reporter",
         Role::Monitor => "monitor",
         Role::Distributor => "distributor",
+        Role::Membership(_) => "membership",
     }
 }
 

@@ -97,6 +97,9 @@ Examples:
     /// Import, add, list, remove and readmit a channel's subscribers
     #[command(subcommand)]
     Subscriber(commands::subscriber::SubscriberCommand),
+    /// Let a members' site admit and remove a channel's subscribers
+    #[command(subcommand)]
+    Membership(daemon::membership::MembershipCommand),
     /// Create and list channels
     #[command(subcommand)]
     Channel(commands::channel::ChannelCommand),
@@ -170,7 +173,7 @@ fn run_command(arguments: Arguments) -> Result<ExitCode> {
     let output = Output { is_json: arguments.json };
     let is_server = matches!(
         arguments.command,
-        Command::Relay(_) | Command::Roster(_) | Command::Distributor(_) | Command::Gateway(_)
+        Command::Relay(_) | Command::Roster(_) | Command::Distributor(_) | Command::Gateway(_) | Command::Membership(_)
     );
     logger::install_logger(output, if is_server { LevelFilter::INFO } else { LevelFilter::WARN })?;
     // The promise checker reads a worker's memory, which the kernel refuses for a process that cannot dump core.
@@ -197,6 +200,7 @@ fn run_command(arguments: Arguments) -> Result<ExitCode> {
         Command::Call(command) => block_on(command.run(context)),
         Command::Invite(command) => command.run(context),
         Command::Subscriber(command) => command.run(context),
+        Command::Membership(command) => block_on(command.run(context)),
         Command::Channel(command) => command.run(context),
         Command::Organization(command) => command.run(context),
         Command::Key(command) => command.run(context),

@@ -21,6 +21,8 @@ pub enum Role {
     Monitor,
     /// Admits the viewers of every channel, if the manifest lists it.
     Distributor,
+    /// Issues tickets and removes subscribers, on this channel.
+    Membership(StreamId),
 }
 
 /// The organization's statement that `identity` has `role` until `expiry`.
@@ -111,7 +113,7 @@ impl Signable for Ticket {
 
 impl Delegable for Ticket {
     fn is_authorized(&self, credential: &Credential) -> bool {
-        credential.role == Role::Administrator
+        credential.role == Role::Administrator || credential.role == Role::Membership(self.channel)
     }
 
     fn get_expiry(&self) -> Option<UnixTime> {

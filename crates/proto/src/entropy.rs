@@ -14,7 +14,7 @@ impl Entropy {
         Self(None)
     }
 
-    /// Returns a reproducible source. Its keys are predictable, so only simulations and tests may use it.
+    /// Returns a reproducible source. Its output is predictable, so only simulations and tests may take keys from it.
     pub fn from_seed(seed: u64) -> Self {
         Self(Some(Box::new(ChaCha12Rng::seed_from_u64(seed))))
     }

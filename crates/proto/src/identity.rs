@@ -112,6 +112,14 @@ impl Identity {
         Some(derive_secret(&*self.0.exchange.agree(peer).ok()?, label))
     }
 
+    /// Returns an identity that only this one can derive, and that differs for each `context` and `parts`.
+    pub fn derive_child(&self, context: &str, parts: &[&[u8]]) -> Self {
+        let mut seed = Zeroizing::new([0; 32]);
+        let info: [&[u8]; 2] = [b"blindrelay child identity", &hash_parts(context, parts)];
+        derive_hkdf(HashAlgorithm::Sha256, &*self.0.seed, &info, &mut *seed);
+        Self::from_seed(seed)
+    }
+
     pub(crate) fn exchange_secret(&self) -> &ExchangeSecret {
         &self.0.exchange
     }

@@ -68,7 +68,7 @@ impl Grant {
                     Role::Publisher(channel) => (PeerRole::Publisher, channel),
                     Role::Reporter => (PeerRole::Reporter, StreamId::for_line(&credential.identity.signing)),
                     Role::Administrator | Role::Monitor => (PeerRole::Administrator, hello.stream),
-                    Role::Distributor => return Err(TrustError::Unauthorized),
+                    Role::Distributor | Role::Membership(_) => return Err(TrustError::Unauthorized),
                 };
                 create(role, credential.identity.signing, credential, credential.expiry, stream)?
             }

@@ -26,6 +26,7 @@ pub mod register;
 pub mod server;
 #[cfg(feature = "server")]
 pub mod storage;
+pub mod tables;
 mod transfer;
 mod watcher;
 

@@ -96,7 +96,7 @@ impl Signable for Batch {
 impl Delegable for Batch {
     fn is_authorized(&self, credential: &Credential) -> bool {
         match self.update {
-            Update::Subscribers(_) => credential.role == Role::Administrator,
+            Update::Subscribers(_) => crate::tables::can_write(credential, self.channel),
             Update::Incarnation(_) | Update::Completion(_) => credential.role == Role::Publisher(self.channel),
         }
     }

@@ -27,6 +27,7 @@ use crate::protocol::registration::get_max_incarnation_number;
 use crate::protocol::replica::{Completion, HistoryLimits, Limits, Replica};
 use crate::register::get_completion_channel;
 use crate::storage::Records;
+use crate::tables;
 use crate::{DropReason, MAX_ENTRY_COUNT};
 
 /// The most revocations in a reply to a probe datagram. Each takes up to 21 bytes.
@@ -335,7 +336,7 @@ impl RosterNode {
             exchange: ManifestExchange::new(trust.manifest_id(), hello.manifest),
         };
         session.exchange.is_peer_withholding = matches!(&session.principal, Principal::Client(credential)
-            if matches!(credential.get_unverified().role, Role::Administrator | Role::Monitor));
+            if matches!(credential.get_unverified().role, Role::Administrator | Role::Monitor | Role::Membership(_)));
         self.endpoint.set_authorized(link);
         send_message(&mut self.endpoint, link, &Reply::Welcome { manifest: trust.manifest_id() });
         session.send_manifest_update(&mut self.endpoint, link, trust);
@@ -363,6 +364,7 @@ impl RosterNode {
             Principal::Client(credential) => Some(credential.get_unverified().role),
             Principal::Node(_) => None,
         };
+        let can_read = |id| matches!(&session.principal, Principal::Client(credential) if tables::can_read(credential.get_unverified(), id));
         let reply = match (request, role) {
             (Request::Manifests(update), _) => {
                 self.handle_manifest_update(now, link, update);
@@ -385,11 +387,11 @@ impl RosterNode {
             (Request::Read { subscribers, .. }, _) if subscribers.len() > MAX_BATCH_ENTRY_COUNT => {
                 return Err(DropReason::MalformedMessage);
             }
-            (Request::Read { tag, channel, subscribers }, Some(Role::Administrator | Role::Monitor)) => {
+            (Request::Read { tag, channel, subscribers }, _) if can_read(channel) => {
                 let values = self.replica.read_registers(&channel, &subscribers);
                 values.map(|values| Reply::Registers { tag, values, wall: now.wall })
             }
-            (Request::List { tag, channel, start, bucket_mask }, Some(Role::Administrator | Role::Monitor)) => {
+            (Request::List { tag, channel, start, bucket_mask }, _) if can_read(channel) => {
                 self.replica.list_holders(&channel, start, bucket_mask).map(|page| Reply::Holders { tag, page })
             }
             (Request::Prepare { tag, batch }, Some(_)) => {

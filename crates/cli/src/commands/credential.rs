@@ -65,13 +65,15 @@ enum RoleName {
     Monitor,
     /// Admits the viewers of every channel, once the manifest lists its public key
     Distributor,
+    /// Issues tickets and removes subscribers on one channel, for `membership serve`
+    Membership,
 }
 
 #[derive(Args)]
 pub struct CreateOptions {
     /// What the holder may do
     role: RoleName,
-    /// The channel of a publisher
+    /// The channel of a publisher or of a membership service
     #[arg(long, value_parser = parse_label)]
     channel: Option<String>,
     /// A unique name for the credential and its file [default: the role]
@@ -126,12 +128,14 @@ fn resolve_role(key: &OrganizationKey, role: RoleName, channel_name: Option<&str
         (RoleName::Reporter, None) => Ok(Role::Reporter),
         (RoleName::Monitor, None) => Ok(Role::Monitor),
         (RoleName::Distributor, None) => Ok(Role::Distributor),
-        (RoleName::Publisher, Some(name)) => {
+        (RoleName::Publisher | RoleName::Membership, Some(name)) => {
             let list = SubscriberStore::new(key.public_key(), name, key.derive_list_key()).load_list()?;
-            Ok(Role::Publisher(list.get_channel()))
+            let create_role = if matches!(role, RoleName::Publisher) { Role::Publisher } else { Role::Membership };
+            Ok(create_role(list.get_channel()))
         }
         (RoleName::Publisher, None) => Err(failure!(InvalidInput, "a publisher credential needs --channel")),
-        (_, Some(_)) => Err(failure!(InvalidInput, "--channel applies only to a publisher credential")),
+        (RoleName::Membership, None) => Err(failure!(InvalidInput, "a membership credential needs --channel")),
+        (_, Some(_)) => Err(failure!(InvalidInput, "--channel applies only to a publisher or membership credential")),
     }
 }
 

@@ -38,7 +38,7 @@ pub enum Health {
     /// A gateway's TLS certificate has expired.
     CertificateExpired,
     Unresponsive,
-    /// A publisher or key distributor has no fresh view of the roster.
+    /// A publisher, key distributor or membership service has no fresh view of the roster.
     Paused,
     /// No relay takes the stream of a publisher or key distributor.
     Unreachable,

@@ -4,6 +4,7 @@ pub mod distributor;
 pub mod gateway;
 pub mod http;
 mod manifest;
+pub mod membership;
 pub mod metrics;
 pub mod relay;
 pub mod roster;

@@ -1,45 +1,11 @@
 //! Names of subscribers, channels, credentials and invites.
 
-use blindrelay_client::names::{has_invisible_character, normalize_channel_name};
-use blindrelay_proto::id::normalize_name;
+use blindrelay_client::names::normalize_channel_name;
+pub use blindrelay_client::names::{parse_address, quote_excerpt};
 
-/// The longest address that SMTP carries (RFC 5321).
-const MAX_ADDRESS_LENGTH: usize = 254;
-/// The longest address with a display name.
-const MAX_MAILBOX_LENGTH: usize = 1024;
 const MAX_LABEL_LENGTH: usize = 64;
 /// The largest edit distance at which a name is suggested.
 const MAX_SUGGESTION_DISTANCE: usize = 2;
-
-/// Parses a subscriber's email address, which may have a display name or `mailto:`, and returns it in lower case.
-pub fn parse_address(text: &str) -> Result<String, String> {
-    let describe_error = || format!("{} is not an email address", quote_excerpt(text));
-    if text.len() > MAX_MAILBOX_LENGTH {
-        return Err(describe_error());
-    }
-    let lower_case = normalize_name(text);
-    let address = strip_display_name(&lower_case);
-    let address = address.strip_prefix("mailto:").unwrap_or(address);
-    let is_forbidden = |character: char| character.is_whitespace() || "<>,;:\"\\@".contains(character);
-    let is_valid_part = |part: &str| !part.is_empty() && !part.contains(is_forbidden);
-    let has_valid_parts =
-        address.split_once('@').is_some_and(|(local, domain)| is_valid_part(local) && is_valid_part(domain));
-    if has_valid_parts && address.len() <= MAX_ADDRESS_LENGTH && !has_invisible_character(address) {
-        Ok(address.to_owned())
-    } else {
-        Err(describe_error())
-    }
-}
-
-/// Returns the address in `Name <address>`. Text with another address in the name is returned unchanged.
-fn strip_display_name(text: &str) -> &str {
-    match text.strip_suffix('>').and_then(|rest| rest.split_once('<')) {
-        Some((name, address)) if !name.contains('@') || name.trim().trim_matches(['"', '\'']) == address => {
-            address.trim()
-        }
-        _ => text,
-    }
-}
 
 /// Parses the name of a channel, credential or invite into lower case. It is safe as part of a file name.
 pub fn parse_label(text: &str) -> Result<String, String> {
@@ -50,14 +16,6 @@ pub fn parse_label(text: &str) -> Result<String, String> {
     is_valid.then_some(label).ok_or_else(|| {
         format!("a name has 1 to {MAX_LABEL_LENGTH} ASCII letters, digits, '-', '_' or '.', and starts with a letter or digit")
     })
-}
-
-/// Quotes the start of `text` for an error message.
-pub fn quote_excerpt(text: &str) -> String {
-    match text.char_indices().nth(60) {
-        Some((index, _)) => format!("{:?}...", &text[..index]),
-        None => format!("{text:?}"),
-    }
 }
 
 /// Quotes the unknown `name`, followed by the most similar of `candidates` if one is close.

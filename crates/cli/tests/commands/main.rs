@@ -14,6 +14,7 @@ mod lists;
 mod logs;
 mod manifests;
 mod media;
+mod membership;
 mod monitoring;
 mod moves;
 mod operations;

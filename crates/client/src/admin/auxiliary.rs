@@ -1,28 +1,16 @@
 //! What the roster records about a channel's tickets besides the subscribers' registers.
-//!
-//! Each table is a channel with a derived ID that no publisher uses, so nodes store and replicate it like any other.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use blindrelay_proto::id::{hash_parts, truncate};
 use blindrelay_proto::{Serial, StreamId, SubscriberId, Trust, UnixTime, VerifyingKey};
+use blindrelay_roster::tables::{Table, get_issuer_id};
 use blindrelay_roster::{Register, SubscriberState};
 
 use super::AdminError;
 use super::roster::RosterClient;
 
-/// For each subscriber, the highest ticket serial that was taken from the gap serial.
-const GAP_ISSUES: &str = "blindrelay gap issues";
-/// For each subscriber, the highest gap serial that a readmission took.
-const GAP_READMISSIONS: &str = "blindrelay gap readmissions";
-/// The set of alias IDs, and of their links: the first halves of a canonical ID and of an alias.
-const ALIASES: &str = "blindrelay aliases";
-/// The set of the first 16 bytes of the signing keys that have renewed a ticket.
-const ISSUERS: &str = "blindrelay issuers";
-/// One table for each issuer: the latest expiry of a renewal, by [`get_renewal_key`]. The state is `Unknown` until the
-/// delivery of that ticket is confirmed.
-const RENEWALS: &str = "blindrelay renewals";
 /// A member of every set that is not empty. Reading it saves the listing of an empty set, which scans a node's log.
 const SENTINEL: SubscriberId = SubscriberId([0; 16]);
 const HALF_ID_LENGTH: usize = 8;
@@ -34,14 +22,6 @@ pub struct Renewal {
     pub expiry: Option<UnixTime>,
     /// The latest expiry of a ticket that may not exist. Its record replaces any earlier one of the same issuer.
     pub unconfirmed_expiry: Option<UnixTime>,
-}
-
-pub(super) fn get_table_id(context: &str, parts: &[&[u8]]) -> StreamId {
-    StreamId(truncate(&hash_parts(context, parts)))
-}
-
-fn get_issuer_id(key: &VerifyingKey) -> SubscriberId {
-    SubscriberId(truncate(&key.0))
 }
 
 /// The key depends on `next_serial`, the lowest serial that is not revoked, so a removal ends the earlier renewals.
@@ -80,7 +60,7 @@ impl RosterClient {
         tickets: Vec<(SubscriberId, Serial)>,
     ) -> Result<(), AdminError> {
         let entries = tickets.into_iter().map(|(id, serial)| (id, create_value(serial.0))).collect();
-        self.merge_registers(timeout, get_table_id(GAP_ISSUES, &[&channel.0]), entries).await
+        self.merge_registers(timeout, Table::GapIssues.get_id(channel), entries).await
     }
 
     /// Records that `readmitted_ids` are readmitted with `gap_serial`. Returns those of `other_ids` that were before.
@@ -92,7 +72,7 @@ impl RosterClient {
         readmitted_ids: Vec<SubscriberId>,
         other_ids: Vec<SubscriberId>,
     ) -> Result<BTreeSet<SubscriberId>, AdminError> {
-        let table = get_table_id(GAP_READMISSIONS, &[&channel.0]);
+        let table = Table::GapReadmissions.get_id(channel);
         let entries = readmitted_ids.into_iter().map(|id| (id, create_value(gap_serial.0))).collect();
         self.merge_registers(timeout, table, entries).await?;
         let values = self.read_registers(timeout, table, other_ids.clone()).await?;
@@ -111,7 +91,7 @@ impl RosterClient {
         channel: StreamId,
         ids: Vec<SubscriberId>,
     ) -> Result<Vec<Serial>, AdminError> {
-        let values = self.read_registers(timeout, get_table_id(GAP_ISSUES, &[&channel.0]), ids).await?;
+        let values = self.read_registers(timeout, Table::GapIssues.get_id(channel), ids).await?;
         Ok(values.into_iter().map(|value| value.revoked_serial).collect())
     }
 
@@ -127,11 +107,11 @@ impl RosterClient {
             [link, alias]
         };
         let members = links.into_iter().flat_map(list_members).collect();
-        self.extend_set(timeout, get_table_id(ALIASES, &[&channel.0]), members).await
+        self.extend_set(timeout, Table::Aliases.get_id(channel), members).await
     }
 
     pub async fn read_aliases(&self, timeout: Duration, channel: StreamId) -> Result<RecordedAliases, AdminError> {
-        let members = self.read_set(timeout, get_table_id(ALIASES, &[&channel.0])).await?;
+        let members = self.read_set(timeout, Table::Aliases.get_id(channel)).await?;
         let by_prefix: BTreeMap<_, _> = members.iter().map(|id| (&id.0[..HALF_ID_LENGTH], *id)).collect();
         let mut aliases = RecordedAliases(BTreeMap::new());
         for link in &members {
@@ -159,11 +139,11 @@ impl RosterClient {
         let issuer = get_issuer_id(issuer);
         let mut value = create_value(expiry.0.try_into().unwrap_or(u32::MAX));
         if !is_delivered {
-            self.extend_set(timeout, get_table_id(ISSUERS, &[&channel.0]), [issuer].into()).await?;
+            self.extend_set(timeout, Table::Issuers.get_id(channel), [issuer].into()).await?;
             value.state = SubscriberState::Unknown;
         }
         let entries = subscribers.iter().map(|subscriber| (get_renewal_key(subscriber), value)).collect();
-        self.merge_registers(timeout, get_table_id(RENEWALS, &[&channel.0, &issuer.0]), entries).await
+        self.merge_registers(timeout, Table::Renewals(issuer).get_id(channel), entries).await
     }
 
     /// Returns the renewals of each of `subscribers`, among the issuers that `trust` does not revoke.
@@ -175,12 +155,12 @@ impl RosterClient {
         subscribers: &[(SubscriberId, Serial)],
     ) -> Result<Vec<Renewal>, AdminError> {
         let revoked_issuers: BTreeSet<_> = trust.list_revoked_keys().map(get_issuer_id).collect();
-        let mut issuers = self.read_set(timeout, get_table_id(ISSUERS, &[&channel.0])).await?;
+        let mut issuers = self.read_set(timeout, Table::Issuers.get_id(channel)).await?;
         issuers.retain(|issuer| !revoked_issuers.contains(issuer));
         let mut renewals = vec![Renewal::default(); subscribers.len()];
         for issuer in issuers {
             let keys = subscribers.iter().map(get_renewal_key).collect();
-            let values = self.read_registers(timeout, get_table_id(RENEWALS, &[&channel.0, &issuer.0]), keys).await?;
+            let values = self.read_registers(timeout, Table::Renewals(issuer).get_id(channel), keys).await?;
             for (renewal, value) in renewals.iter_mut().zip(values).filter(|(_, value)| *value != Register::default()) {
                 let is_delivered = value.state == SubscriberState::Active;
                 let expiry = if is_delivered { &mut renewal.expiry } else { &mut renewal.unconfirmed_expiry };

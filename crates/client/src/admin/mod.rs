@@ -139,7 +139,7 @@ impl Admin {
     pub fn start(credential: CredentialFile, trust: Trust) -> Result<Self, AdminError> {
         let CredentialFile { signer, name_key, channel_root, .. } = credential;
         let role = trust.verify_credential(&signer.credential, get_now().wall).map_err(AdminError::Untrusted)?.role;
-        if !matches!((role, &name_key), (Role::Administrator, Some(_)) | (Role::Monitor, None)) {
+        if !matches!((role, &name_key), (Role::Administrator | Role::Membership(_), Some(_)) | (Role::Monitor, None)) {
             return Err(AdminError::Untrusted(TrustError::Unauthorized));
         }
         let roster = RosterClient::start(trust.clone(), signer.clone())?;

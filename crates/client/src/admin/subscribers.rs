@@ -208,7 +208,8 @@ impl Admin {
             trust: self.get_newest_trust(),
             roster_manifest: self.roster.get_received_manifest().await?,
             channel,
-            channel_secret: self.channel_root.as_ref().map(|root| root.derive_channel_secret(&channel)),
+            channel_secret: (self.channel_root.as_ref().map(|root| root.derive_channel_secret(&channel)))
+                .or_else(|| self.signer.channel_secret.clone()),
             expiry,
         };
         let registers = issued.iter().map(|&(id, next_serial)| {

@@ -1,8 +1,9 @@
 //! Generates subscribers' keys and signs their tickets.
 
 use blindrelay_net::job_pool::map_in_parallel;
+use blindrelay_proto::id::truncate;
 use blindrelay_proto::{
-    Bootstrap, ChannelSecret, Entropy, Identity, Manifest, PublicIdentity, Serial, Signer, StoredChannelSecret,
+    Bootstrap, ChannelSecret, Entropy, Identity, Manifest, PublicIdentity, Role, Serial, Signer, StoredChannelSecret,
     StreamId, SubscriberId, Ticket, TicketFile, Trust, UnixTime,
 };
 use tokio::sync::oneshot;
@@ -70,12 +71,19 @@ impl Batch {
     }
 
     fn sign_ticket(&self, TicketRequest { id: subscriber, serial, public_key }: TicketRequest) -> TicketFile {
-        let mut entropy = Entropy::from_system();
-        let bootstrap = self.create_bootstrap(&mut entropy);
+        // The membership service returns the same link for each request, from any instance.
+        let is_repeatable = matches!(self.signer.credential.get_unverified().role, Role::Membership(_));
+        let parts: [&[u8]; 3] = [&self.channel.0, &subscriber.0, &serial.0.to_be_bytes()];
+        let public_seed = u64::from_le_bytes(truncate(&subscriber.0));
+        let mut sampling_entropy = if is_repeatable { Entropy::from_seed(public_seed) } else { Entropy::from_system() };
+        let bootstrap = self.create_bootstrap(&mut sampling_entropy);
         let (public_key, identity) = match public_key {
             Some(public_key) => (public_key, None),
             None => {
-                let identity = Identity::generate(&mut entropy);
+                let identity = match is_repeatable {
+                    true => self.signer.identity.derive_child("blindrelay member link", &parts),
+                    false => Identity::generate(&mut Entropy::from_system()),
+                };
                 (*identity.public(), Some(identity))
             }
         };

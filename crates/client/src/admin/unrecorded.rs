@@ -8,13 +8,11 @@ use std::time::Duration;
 
 use blindrelay_proto::{Serial, StreamId, SubscriberId};
 use blindrelay_roster::register::{CLOCK_REMOVAL_KEY, METADATA_CHANNEL};
+use blindrelay_roster::tables::Table;
 
-use super::auxiliary::{create_value, get_table_id};
+use super::auxiliary::create_value;
 use super::roster::RosterClient;
 use super::{Admin, AdminError, Register, RequestError, RosterRefusal, SubscriberState};
-
-/// For each subscriber, the highest serial that a removal has taken from the Unix time.
-const REMOVAL_BOUNDS: &str = "blindrelay removal bounds";
 
 impl Admin {
     /// Like [`read_registers`](Self::read_registers), but a removal that has stored only its bound shows as
@@ -24,7 +22,7 @@ impl Admin {
         channel: StreamId,
         ids: Vec<SubscriberId>,
     ) -> Result<Vec<Register>, AdminError> {
-        let bounds = self.read_registers(get_table_id(REMOVAL_BOUNDS, &[&channel.0]), ids.clone()).await?;
+        let bounds = self.read_registers(Table::RemovalBounds.get_id(channel), ids.clone()).await?;
         let mut registers = self.read_registers(channel, ids).await?;
         for (register, bound) in registers.iter_mut().zip(bounds) {
             if bound.revoked_serial > register.revoked_serial {
@@ -45,7 +43,7 @@ impl RosterClient {
         serial: Serial,
     ) -> Result<(), AdminError> {
         let entries = ids.iter().map(|id| (*id, create_value(serial.0))).collect();
-        match self.write_registers(timeout, get_table_id(REMOVAL_BOUNDS, &[&channel.0]), entries).await {
+        match self.write_registers(timeout, Table::RemovalBounds.get_id(channel), entries).await {
             // A full roster must still remove, so it has one bound for all subscribers.
             Err(AdminError::Unconfirmed(RequestError::Refused(RosterRefusal::Full))) => {
                 let entries = vec![(CLOCK_REMOVAL_KEY, Register::removed(serial))];
@@ -64,7 +62,7 @@ impl RosterClient {
         ids: Vec<SubscriberId>,
         is_readmission: bool,
     ) -> Result<(), AdminError> {
-        let bounds = self.read_registers(timeout, get_table_id(REMOVAL_BOUNDS, &[&channel.0]), ids.clone()).await?;
+        let bounds = self.read_registers(timeout, Table::RemovalBounds.get_id(channel), ids.clone()).await?;
         let shared_bound = if is_readmission {
             self.read_registers(timeout, METADATA_CHANNEL, vec![CLOCK_REMOVAL_KEY]).await?[0].revoked_serial
         } else {

@@ -1,6 +1,7 @@
 //! Tickets and invites as text.
 
 use blindrelay_proto::{Entropy, Invite, Signer, TicketFile, Trust, UnixTime, ViewerAccess, create_invite_in_zone};
+use zeroize::Zeroizing;
 
 use super::{FormatError, InviteEntry, Kind, Record};
 
@@ -26,6 +27,11 @@ impl Record for Invite {
     fn decode_body(_kind: Kind, version: u32, body: &[u8]) -> Result<Self, FormatError> {
         Self::decode_body(version, body)
     }
+}
+
+/// Returns the link that opens `ticket` in the web player at `player_url`.
+pub fn format_link(player_url: impl AsRef<str>, ticket: &TicketFile) -> Zeroizing<String> {
+    Zeroizing::new([player_url.as_ref(), "#", &ticket.to_text()].concat())
 }
 
 /// Returns a new invite to the line of `reporter`, and the entry with which the reporter's listener accepts it.

@@ -43,13 +43,13 @@ impl OrganizationKey {
     pub fn issue_credential(&self, role: Role, expiry: UnixTime, entropy: &mut Entropy) -> CredentialFile {
         let channel_root = ChannelRoot::derive(&self.identity);
         let mut signer = Signer::issue(&self.identity, Identity::generate(entropy), role, expiry);
-        if let Role::Publisher(channel) = role {
+        if let Role::Publisher(channel) | Role::Membership(channel) = role {
             signer.channel_secret = Some(channel_root.derive_channel_secret(&channel));
         }
         CredentialFile {
             organization: self.public_key(),
             signer,
-            name_key: (role == Role::Administrator).then(|| self.name_key.clone()),
+            name_key: matches!(role, Role::Administrator | Role::Membership(_)).then(|| self.name_key.clone()),
             channel_root: (role == Role::Administrator).then_some(channel_root),
         }
     }
@@ -91,7 +91,7 @@ pub struct CredentialFile {
     pub organization: VerifyingKey,
     /// The credential and its secret identity.
     pub signer: Signer,
-    /// [`OrganizationKey::name_key`], for administrators only.
+    /// [`OrganizationKey::name_key`], for administrators and the membership service only.
     pub name_key: Option<Zeroizing<[u8; 32]>>,
     /// Gives each ticket its channel's secret. Only administrators have it, from format version 3 on.
     pub channel_root: Option<ChannelRoot>,

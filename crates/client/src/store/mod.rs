@@ -31,7 +31,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
 
-pub use access::create_invite;
+pub use access::{create_invite, format_link};
 pub use blindrelay_proto::record_cipher::ListKey;
 pub use blindrelay_proto::text::{FormatError, Kind};
 pub use blindrelay_proto::{InviteEntry, StoredChannelSecret, TicketFile, create_invite_in_zone};

@@ -2,11 +2,15 @@
 
 use blindrelay_proto::codec::{decode, encode};
 use blindrelay_proto::id::{hash_parts, truncate};
-use blindrelay_proto::{Identity, Incarnation, Node, Outbox, Role, Serial, Signer, StreamId, TrustError, UnixTime};
+use blindrelay_proto::{
+    Identity, Incarnation, Node, Outbox, Role, Serial, Signer, StreamId, Ticket, TrustError, UnixTime,
+};
 use blindrelay_roster::message::{
     Batch, HELLO_CONTEXT, Hello, MembershipHash, Principal, RECEIPT_CONTEXT, Receipt, Reply, Request, SyncRequest,
     Update, WriteTag,
 };
+use blindrelay_roster::register::METADATA_CHANNEL;
+use blindrelay_roster::tables::{Table, get_issuer_id};
 use blindrelay_roster::{AdminEvent, Refusal, Register, RequestError, SubscriberState, WatcherEvent};
 use blindrelay_transport::{Endpoint, EndpointConfig, Event, Flow, LinkId};
 
@@ -186,6 +190,46 @@ fn publisher_cannot_register_a_number_that_no_successor_can_exceed() {
     let batch = Box::new(signer.sign(Batch { membership: client.membership, channel: CHANNEL, update }));
     client.send_request(&Request::Write { tag: WriteTag { operation: 0, nonce: 0 }, batch });
     assert_eq!(client.cluster.start_publisher().incarnation.unwrap().number, 1);
+}
+
+#[test]
+fn membership_credential_covers_only_its_channel_and_its_tables() {
+    let other = StreamId([9; 16]);
+    let mut client = RawClient::connect();
+    let signer = client.authenticate(Role::Membership(CHANNEL));
+    let own_renewals = Table::Renewals(get_issuer_id(&signer.identity.public().signing));
+    let cases = [
+        (CHANNEL, true, true),
+        (Table::MemberEvents.get_id(CHANNEL), true, true),
+        (own_renewals.get_id(CHANNEL), true, true),
+        (METADATA_CHANNEL, true, false),
+        (other, false, false),
+        (Table::RemovalBounds.get_id(other), false, false),
+        (Table::Renewals(create_subscribers(0..1)[0]).get_id(CHANNEL), false, false),
+    ];
+    for (operation, (channel, can_read, can_write)) in (0..).zip(cases) {
+        let (tag, subscribers) = (WriteTag { operation, nonce: 0 }, create_subscribers(0..1));
+        let update = Update::Subscribers(vec![(subscribers[0], Register::removed(Serial(1)))]);
+        for request in
+            [Request::Read { tag, channel, subscribers }, Request::List { tag, channel, start: 0, bucket_mask: 0 }]
+        {
+            assert_eq!(!client.send_request(&request).is_empty(), can_read, "{request:?}");
+        }
+        let batch = Box::new(signer.sign(Batch { membership: client.membership, channel, update }));
+        let replies = client.send_request(&Request::Prepare { tag, batch });
+        assert_eq!(matches!(replies[..], [Reply::Registers { .. }]), can_write, "case {operation}: {replies:?}");
+    }
+}
+
+#[test]
+fn membership_credential_signs_tickets_only_for_its_channel() {
+    let mut organization = Cluster::start(1).organization;
+    let (signer, trust) = (organization.create_signer(Role::Membership(CHANNEL), NEVER), organization.create_trust());
+    for (channel, expected_error) in [(CHANNEL, None), (StreamId([9; 16]), Some(TrustError::Unauthorized))] {
+        let (subscriber, identity) = (create_subscribers(0..1)[0], *signer.identity.public());
+        let ticket = signer.sign(Ticket { channel, subscriber, serial: Serial(1), expiry: NEVER, identity });
+        assert_eq!(trust.verify(&ticket, UnixTime(1)).err(), expected_error);
+    }
 }
 
 #[test]

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use blindrelay_client::admin::IssueKind;
-use blindrelay_client::store::{Record, TicketFile};
+use blindrelay_client::store::{Record, TicketFile, format_link};
 use blindrelay_proto::PublicIdentity;
 use clap::{Args, Subcommand};
 use url::Url;
@@ -134,15 +134,11 @@ impl SubscriberCommand {
 ///
 /// A ticket for the subscriber's own key does not play in a browser, so it gets no link.
 fn format_ticket(ticket: &TicketFile, player_url: Option<&Url>) -> Zeroizing<String> {
-    let text = ticket.to_text();
-    match player_url.filter(|_| ticket.identity.is_some()) {
-        Some(url) => Zeroizing::new([url.as_str(), "#", &text].concat()),
-        None => text,
-    }
+    player_url.filter(|_| ticket.identity.is_some()).map_or_else(|| ticket.to_text(), |url| format_link(url, ticket))
 }
 
 /// Parses the URL of the web player. Whoever can alter that page gets the ticket, so it needs TLS except on loopback.
-fn parse_player_url(text: &str) -> Result<Url, String> {
+pub fn parse_player_url(text: &str) -> Result<Url, String> {
     let url = Url::parse(text).map_err(|cause| cause.to_string())?;
     let is_loopback = matches!(url.host_str(), Some("localhost" | "127.0.0.1" | "[::1]"));
     if url.scheme() != "https" && !(url.scheme() == "http" && is_loopback) {

@@ -122,7 +122,8 @@ fn publisher_without_an_input_replaces_only_test_data() {
 fn signal_inside_an_undeclared_pipe_of_a_file_fails_the_publisher() {
     let cluster = Cluster::start(1, 1);
     let mut publisher = cluster.start_publisher("--input -");
-    publisher.write_stdin(b"\0\0\0\x04one");
+    publisher.write_stdin(b"\0\0\0\x03one");
+    wait_until(|| publisher.get_progress("sent_frame_count") == 1, || publisher.get_stderr());
     publisher.send_signal(Signal::Terminate);
     assert_ne!(publisher.wait_for_exit(), 0, "the file is truncated");
 }

@@ -1,0 +1,177 @@
+//! `membership serve`.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context as _, Result};
+use blindrelay_carrier::create_tls_config;
+use blindrelay_client::admin::{Admin, AdminError};
+use blindrelay_client::store::{StagedFile, read_text};
+use blindrelay_membership::{Members, Service, Tokens, create_router, serve_connections};
+use blindrelay_net::get_now;
+use blindrelay_net::process::raise_descriptor_limit;
+use blindrelay_proto::{Credential, Entropy, Role, Signed};
+use clap::{Args, Subcommand};
+use data_encoding::HEXLOWER;
+use tokio::net::TcpListener;
+use tracing::{info, warn};
+use url::Url;
+use zeroize::Zeroizing;
+
+use super::metrics::{Health, MetricsServer, Sample};
+use super::tunnels::CertificateMonitor;
+use crate::commands::subscriber::parse_player_url;
+use crate::context::{Context, MANIFEST_PATH, StopSignals};
+use crate::failure::failure;
+
+/// The interval at which the roster's health is checked, and the files of the tokens and the certificate are read.
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// How long a request to the roster may make no progress. A webhook's sender usually waits for 10 s or more.
+const ROSTER_TIMEOUT: Duration = Duration::from_secs(5);
+/// After a stop signal, the requests in progress have this long.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
+/// The time in which the connections write the responses of the last requests.
+const FLUSH_DELAY: Duration = Duration::from_millis(50);
+
+#[derive(Subcommand)]
+pub enum MembershipCommand {
+    /// Serve the HTTP API through which a members' site admits and removes subscribers
+    #[command(after_help = "Examples:
+  blindrelay membership serve --link https://watch.example.org/
+  blindrelay membership serve --link https://watch.example.org/ --listen 0.0.0.0:7480 \\
+    --certificate fullchain.pem --certificate-key privkey.pem")]
+    Serve(ServeOptions),
+}
+
+#[derive(Args)]
+pub struct ServeOptions {
+    /// The URL of the web player, which the members' links open
+    #[arg(long, value_name = "URL", value_parser = parse_player_url)]
+    link: Url,
+    /// The membership credential, which names the channel
+    #[arg(long, value_name = "FILE", default_value = "membership.key")]
+    credential: PathBuf,
+    /// The signed manifest
+    #[arg(long, value_name = "FILE", default_value = MANIFEST_PATH)]
+    manifest: PathBuf,
+    /// The accepted bearer tokens, one on each line; the service follows changes, and creates a missing file
+    #[arg(long, value_name = "FILE", default_value = "membership.tokens")]
+    tokens: PathBuf,
+    /// The TCP address to listen on; one that is not loopback needs --certificate
+    #[arg(long, value_name = "ADDRESS", default_value_t = (Ipv4Addr::LOCALHOST, 7480).into())]
+    listen: SocketAddr,
+    /// The TLS certificate chain in PEM format; the service follows changes of the file
+    #[arg(long, value_name = "FILE", requires = "certificate_key")]
+    certificate: Option<PathBuf>,
+    /// The certificate's private key in PEM format
+    #[arg(long, value_name = "FILE", requires = "certificate")]
+    certificate_key: Option<PathBuf>,
+    /// The TCP address of /metrics and /health
+    #[arg(long, value_name = "ADDRESS", default_value_t = (Ipv4Addr::LOCALHOST, 7481).into())]
+    metrics: SocketAddr,
+}
+
+impl MembershipCommand {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let Self::Serve(options) = self;
+        let paths = options.certificate.as_ref().zip(options.certificate_key.as_ref());
+        let certificate = paths.map(|(chain, key)| CertificateMonitor::load(chain, key)).transpose()?;
+        if certificate.is_none() && !options.listen.ip().to_canonical().is_loopback() {
+            return Err(failure!(
+                InvalidInput,
+                "--listen {} is not a loopback address, so it needs --certificate and --certificate-key",
+                options.listen
+            ));
+        }
+        let (file, trust) = context.load_credential(&options.credential, &options.manifest, "membership")?;
+        let (credential, Credential { role, expiry, .. }) = (file.signer.credential.clone(), file.credential().clone());
+        let Role::Membership(channel) = role else { unreachable!("load_credential has checked the role") };
+        let members = Members::new(Admin::start(file, trust)?.with_timeout(ROSTER_TIMEOUT), channel, expiry);
+        if !options.tokens.try_exists()? {
+            create_token_file(&options.tokens)?;
+        }
+        let service = Arc::new(Service::new(members, options.link.clone(), load_tokens(&options.tokens)?));
+        let mut signals = StopSignals::register()?;
+        let listener =
+            TcpListener::bind(options.listen).await.with_context(|| format!("cannot listen on {}", options.listen))?;
+        let metrics = MetricsServer::start(options.metrics)?;
+        raise_descriptor_limit()?;
+        context.output.start_log_thread()?;
+        info!(port = listener.local_addr()?.port(), "the membership service started");
+
+        let tls_config =
+            certificate.as_ref().map(|monitor| create_tls_config(monitor.certificate.clone(), b"http/1.1"));
+        let serve = async {
+            let result = tokio::select! {
+                () = serve_connections(listener, tls_config.map(Arc::new), create_router(service.clone())) => Ok(()),
+                () = follow_tokens(&service, &options.tokens) => Ok(()),
+                result = report_health(&service, &credential, certificate.as_ref(), &metrics) => result,
+                () = signals.wait_for_signal() => Ok(()),
+            };
+            let _ = tokio::time::timeout(DRAIN_TIMEOUT, service.drain_requests()).await;
+            tokio::time::sleep(FLUSH_DELAY).await;
+            result
+        };
+        context.run_storing_manifests(&options.manifest, || service.members.admin().get_newest_trust(), serve).await
+    }
+}
+
+fn create_token_file(path: &Path) -> Result<()> {
+    let token = Zeroizing::new(HEXLOWER.encode(&*Zeroizing::new(Entropy::from_system().generate_array::<32>())));
+    let mut file = StagedFile::new(path)?;
+    file.append(token.as_bytes())?;
+    file.append(b"\n")?;
+    file.create()?;
+    info!(?path, "created a bearer token");
+    Ok(())
+}
+
+fn load_tokens(path: &Path) -> Result<Tokens> {
+    Tokens::parse(&read_text(path)?)
+        .map_err(|cause| failure!(InvalidInput, "the tokens in {path:?} are invalid: {cause}"))
+}
+
+/// While the file is invalid, no token is accepted, because the change may have been meant to withdraw one. It never returns.
+async fn follow_tokens(service: &Service, path: &Path) {
+    let mut last_error = None;
+    loop {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        let result = load_tokens(path);
+        let error = result.as_ref().err().map(ToString::to_string);
+        if let Some(error) = error.as_ref().filter(|_| error != last_error) {
+            warn!(error, "no token is accepted until the file is valid");
+        }
+        last_error = error;
+        service.set_tokens(result.unwrap_or_default());
+    }
+}
+
+/// Returns only when the `credential` is no longer valid.
+async fn report_health(
+    service: &Service,
+    credential: &Signed<Credential>,
+    certificate: Option<&CertificateMonitor>,
+    metrics: &MetricsServer,
+) -> Result<()> {
+    let (admin, mut health) = (service.members.admin(), Health::Starting);
+    loop {
+        let roster_health = match admin.read_gap_serial().await {
+            Ok(_) => Health::Serving,
+            Err(error @ AdminError::Untrusted(_)) => return Err(error.into()),
+            Err(_) => Health::Paused,
+        };
+        let expiry = (admin.get_newest_trust().verify_credential(credential, get_now().wall))
+            .context("the membership credential is no longer valid")?
+            .expiry;
+        let mut sample = Sample { health: roster_health, events: service.get_counters(), ..Sample::default() };
+        sample.gauges.push(("credential_expiry_timestamp_seconds", "When the credential expires", expiry.0));
+        certificate.iter().for_each(|certificate| certificate.update_sample(&mut sample));
+        if std::mem::replace(&mut health, sample.health) != health {
+            info!(state = <&str>::from(health), "the state changed");
+        }
+        metrics.set_sample(sample);
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}

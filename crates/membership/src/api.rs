@@ -1,0 +1,254 @@
+//! The routes and their OpenAPI description. Addresses are in bodies, because proxies log paths.
+
+use std::sync::{Arc, Mutex, PoisonError, RwLock};
+use std::time::{Duration, SystemTime};
+
+use axum::extract::{DefaultBodyLimit, FromRequest, Request, State};
+use axum::http::HeaderValue;
+use axum::http::header::{AUTHORIZATION, CACHE_CONTROL};
+use axum::response::Response;
+use axum::routing::{get, post};
+use axum::{Json, Router, middleware};
+use blindrelay_client::admin::AdminError;
+use blindrelay_client::names::parse_address;
+use blindrelay_client::store::format_link;
+use blindrelay_net::get_now;
+use blindrelay_proto::Counters;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
+use url::Url;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa::{OpenApi, ToSchema};
+use zeroize::Zeroizing;
+
+use crate::error::{ApiError, ErrorCode};
+use crate::members::{Members, Outcome};
+use crate::record::{EventTime, Status};
+use crate::tokens::Tokens;
+
+const MAX_BODY_LENGTH: usize = 4096;
+const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+/// The most requests in progress.
+const MAX_REQUEST_COUNT: u32 = 2048;
+/// A request that other requests for the same member keep from finishing fails after this long.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(25);
+/// An event that is further in the future would make the member ignore real ones.
+const MAX_EVENT_LEAD_S: u64 = 600;
+
+/// What all requests share.
+pub struct Service {
+    /// The channel's members.
+    pub members: Members,
+    player_url: Url,
+    tokens: RwLock<Tokens>,
+    permits: Arc<Semaphore>,
+    counters: Mutex<Counters>,
+}
+
+impl Service {
+    /// Returns a service whose links open the player at `player_url`.
+    pub fn new(members: Members, player_url: Url, tokens: Tokens) -> Self {
+        let permits = Arc::new(Semaphore::new(MAX_REQUEST_COUNT as usize));
+        Self { members, player_url, tokens: tokens.into(), permits, counters: Mutex::default() }
+    }
+
+    /// Replaces the accepted tokens.
+    pub fn set_tokens(&self, tokens: Tokens) {
+        *self.tokens.write().unwrap_or_else(PoisonError::into_inner) = tokens;
+    }
+
+    /// Returns the number of responses, by their error code or as `success`.
+    pub fn get_counters(&self) -> Counters {
+        self.counters.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    /// Refuses further requests, and waits for those in progress.
+    pub async fn drain_requests(&self) {
+        let _permits = self.permits.acquire_many(MAX_REQUEST_COUNT).await;
+        self.permits.close();
+    }
+
+    /// Runs `operation` as a task, so that a client that disconnects does not interrupt it.
+    async fn run_operation(self: &Arc<Self>, email: &str, operation: Operation) -> Result<Outcome, ApiError> {
+        let name = parse_address(email)
+            .map_err(|cause| ApiError::new(ErrorCode::InvalidRequest, format!("email: {cause}")))?;
+        let permit = self.permits.clone().try_acquire_owned();
+        let permit = permit.map_err(|_| ApiError::new(ErrorCode::Overloaded, "the service is busy, or is stopping"))?;
+        let service = self.clone();
+        let task = tokio::spawn(tokio::time::timeout(REQUEST_TIMEOUT, async move {
+            let (_permit, member) = (permit, service.members.get_member(&name)?);
+            let outcome: Result<_, AdminError> = match operation {
+                Operation::SetStatus(status, time) => member.set_status(status, time).await,
+                Operation::GetLink => member.reconcile_tickets(0).await,
+                Operation::ReplaceLink(time) => member.reconcile_tickets(time).await,
+            };
+            outcome
+        }));
+        match task.await {
+            Ok(Ok(outcome)) => Ok(outcome?),
+            _ => Err(ApiError::new(ErrorCode::Unconfirmed, "not confirmed: the request did not finish in time")),
+        }
+    }
+
+    fn create_link_response(&self, outcome: Outcome) -> Result<Json<LinkResponse>, ApiError> {
+        let ticket = match outcome {
+            Outcome::Unknown => {
+                return Err(ApiError::new(ErrorCode::UnknownMember, "the address has never been active"));
+            }
+            Outcome::Lapsed => {
+                return Err(ApiError::new(ErrorCode::MemberLapsed, "the member has lapsed or was removed"));
+            }
+            Outcome::Active(ticket) => ticket,
+        };
+        let expiry = SystemTime::UNIX_EPOCH + Duration::from_secs(ticket.ticket.get_unverified().expiry.0);
+        let expiry = humantime::format_rfc3339_seconds(expiry).to_string();
+        Ok(Json(LinkResponse { link: format_link(&self.player_url, &ticket), expiry }))
+    }
+}
+
+enum Operation {
+    SetStatus(Status, EventTime),
+    GetLink,
+    ReplaceLink(EventTime),
+}
+
+/// The JSON body of a request with a valid token.
+struct Authorized<T>(T);
+
+impl<T: DeserializeOwned> FromRequest<Arc<Service>> for Authorized<T> {
+    type Rejection = ApiError;
+
+    async fn from_request(request: Request, service: &Arc<Service>) -> Result<Self, ApiError> {
+        let header = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok()).unwrap_or_default();
+        if !service.tokens.read().unwrap_or_else(PoisonError::into_inner).is_authorized(header) {
+            return Err(ApiError::new(ErrorCode::Unauthorized, "the header Authorization needs a valid bearer token"));
+        }
+        let body = tokio::time::timeout(BODY_TIMEOUT, Json::from_request(request, service)).await;
+        let Json(body) =
+            body.map_err(|_| ApiError::new(ErrorCode::RequestTimeout, "the body did not arrive in time"))??;
+        Ok(Self(body))
+    }
+}
+
+fn check_event_time(event_time: u64) -> Result<EventTime, ApiError> {
+    let max_time = get_now().wall.0 + MAX_EVENT_LEAD_S;
+    event_time.try_into().ok().filter(|_| (1..=max_time).contains(&event_time)).ok_or_else(|| {
+        let message = format!("event_time is {event_time}, but must be a Unix time in seconds, from 1 to {max_time}");
+        ApiError::new(ErrorCode::InvalidRequest, message)
+    })
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct StatusRequest {
+    /// Letter case and surrounding spaces make no difference.
+    #[schema(example = "ada@example.org")]
+    email: String,
+    status: Status,
+    /// When the event happened, in Unix seconds. A repeated event has the same value.
+    event_time: u64,
+}
+
+#[derive(Serialize, ToSchema)]
+struct StatusResponse {
+    /// Differs from the request's if a newer event is recorded.
+    status: Status,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct LinkRequest {
+    email: String,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct ReplacementRequest {
+    email: String,
+    /// When the replacement was ordered, in Unix seconds. The same or an earlier value replaces nothing again.
+    event_time: u64,
+}
+
+#[derive(Serialize, ToSchema)]
+struct LinkResponse {
+    /// Whoever has it can watch.
+    #[schema(value_type = String)]
+    link: Zeroizing<String>,
+    /// When the link expires, as in RFC 3339.
+    expiry: String,
+}
+
+/// Records that a member has become active or has lapsed
+///
+/// The event with the latest time decides, and of two with the same time the lapse.
+#[utoipa::path(post, path = "/v1/members/status", request_body = StatusRequest, responses(
+    (status = 200, description = "A roster majority has the change", body = StatusResponse),
+    (status = "4XX", description = "Nothing was changed", body = ApiError),
+    (status = 503, description = "Not confirmed; repeat the request", body = ApiError)))]
+async fn set_status(
+    State(service): State<Arc<Service>>,
+    Authorized(request): Authorized<StatusRequest>,
+) -> Result<Json<StatusResponse>, ApiError> {
+    let operation = Operation::SetStatus(request.status, check_event_time(request.event_time)?);
+    let is_active = matches!(service.run_operation(&request.email, operation).await?, Outcome::Active(_));
+    Ok(Json(StatusResponse { status: if is_active { Status::Active } else { Status::Lapsed } }))
+}
+
+/// Returns the link of an active member
+#[utoipa::path(post, path = "/v1/members/link", request_body = LinkRequest, responses(
+    (status = 200, description = "The member's link", body = LinkResponse),
+    (status = "4XX", description = "Among others, `unknown_member` and `member_lapsed`", body = ApiError),
+    (status = 503, description = "Repeat the request", body = ApiError)))]
+async fn get_link(
+    State(service): State<Arc<Service>>,
+    Authorized(request): Authorized<LinkRequest>,
+) -> Result<Json<LinkResponse>, ApiError> {
+    service.create_link_response(service.run_operation(&request.email, Operation::GetLink).await?)
+}
+
+/// Voids all links of an active member, and returns a new one
+#[utoipa::path(post, path = "/v1/members/replace-link", request_body = ReplacementRequest, responses(
+    (status = 200, description = "A roster majority has voided the earlier links", body = LinkResponse),
+    (status = "4XX", description = "Among others, `unknown_member` and `member_lapsed`", body = ApiError),
+    (status = 503, description = "Not confirmed; repeat the request", body = ApiError)))]
+async fn replace_link(
+    State(service): State<Arc<Service>>,
+    Authorized(request): Authorized<ReplacementRequest>,
+) -> Result<Json<LinkResponse>, ApiError> {
+    let operation = Operation::ReplaceLink(check_event_time(request.event_time)?);
+    service.create_link_response(service.run_operation(&request.email, operation).await?)
+}
+
+#[derive(OpenApi)]
+#[openapi(info(title = "blindrelay membership"), paths(set_status, get_link, replace_link), security(("token" = [])))]
+struct Description;
+
+async fn get_description() -> Json<utoipa::openapi::OpenApi> {
+    let mut description = Description::openapi();
+    let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    description.components.get_or_insert_default().add_security_scheme("token", scheme);
+    Json(description)
+}
+
+async fn finish_response(State(service): State<Arc<Service>>, mut response: Response) -> Response {
+    let reason = response.extensions().get::<ErrorCode>().map_or("success", Into::into);
+    service.counters.lock().unwrap_or_else(PoisonError::into_inner).increment(reason);
+    tracing::debug!(reason, "answered a request");
+    response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
+    response
+}
+
+/// Returns the routes of `service`.
+pub fn create_router(service: Arc<Service>) -> Router {
+    Router::new()
+        .route("/v1/members/status", post(set_status))
+        .route("/v1/members/link", post(get_link))
+        .route("/v1/members/replace-link", post(replace_link))
+        .route("/v1/openapi.json", get(get_description))
+        .fallback(async || ApiError::new(ErrorCode::UnknownPath, "/v1/openapi.json lists the paths"))
+        .method_not_allowed_fallback(async || ApiError::new(ErrorCode::MethodNotAllowed, "see the header Allow"))
+        .layer(DefaultBodyLimit::max(MAX_BODY_LENGTH))
+        .layer(middleware::map_response_with_state(service.clone(), finish_response))
+        .with_state(service)
+}

@@ -1,0 +1,17 @@
+//! The HTTP service through which a members' site admits and removes the subscribers of one channel.
+//!
+//! It keeps all of its state in the roster, so any number of instances can run at once.
+
+mod api;
+mod error;
+mod members;
+mod record;
+mod server;
+mod tokens;
+
+pub use self::api::{Service, create_router};
+pub use self::error::{ApiError, ErrorCode};
+pub use self::members::Members;
+pub use self::record::{EventTime, Status};
+pub use self::server::serve_connections;
+pub use self::tokens::{TokenError, Tokens};

@@ -1,0 +1,28 @@
+# The membership service
+
+**Problem.** Webhooks repeat and arrive out of order, at several instances, beside the commands. An older event must never undo a newer one. The roster has only
+max-registers: no compare-and-swap, no leader and no locks. And its removal is unconditional: it voids whatever exists when it runs.
+
+| Option | Outcome |
+| --- | --- |
+| A database at the service | Not built. Two instances would need a replicated one, beside a roster that is replicated already |
+| The event's time as the ticket's serial | Not built. Every write would commute. But a monthly renewal would void the member's link, or serials would come from a clock, which [can break P3](readmission-order.md) |
+| A removal that announces its serial, and that a newer activation completes or aborts | Worked out on paper. It needs no timing, but five registers, and a second implementation of removals with their bounds, aliases and gap serial |
+| Record the event, make the tickets match the newest, and check again | Chosen. It uses the existing issue and removal unchanged |
+
+**Safety needs no timing.** A lapse is recorded before its removal starts. A ticket is returned only if the events are unchanged after its issue. So either the
+request sees the lapse, or the issue ended before the removal started, which then voids it.
+
+**A newer link survives by a lease.** A lapse can pass its check, and remove after a newer activation has returned a link. So a removal first writes a lease of 1 to 2 s and then checks the events again,
+and an activation waits for that lease. A flag for "removal in progress" was the first idea, but with a repeated lapse at two instances the first one to finish clears it for both.
+A removal that outlasts its lease errs toward refusing access, and the next request repairs it.
+
+**A command's removal** writes no event. Without care, the repetition of an old activation would undo it. Its serial is its Unix time, so it counts as a lapse at that time if it is above
+both the lease and the highest serial that the service has recorded as its own. That serial alone is not enough, since an instance can die before it records it.
+
+**Links are deterministic:** the ticket's key derives from the credential's seed, the subscriber and the serial. So a repeated request returns the same link, and nothing is stored.
+
+**The credential** has the name key, because its pseudonyms must equal those of the commands. The roster derives the IDs of a channel's tables to enforce the scope. The reserved channel is read-only
+for it, so on a completely full roster it cannot store the shared removal bound, and a lapse fails with an error.
+
+The registers of a member are `H("blindrelay member event", subscriber, field)`: the latest activation, lapse, applied lapse and replacement, the lease's end, and the highest own serial.
