@@ -40,6 +40,11 @@ impl Anchor {
         (now - self.sent_at).as_secs_f64() / MIN_CLOCK_RATE - sender_elapsed / sender_rate
     }
 
+    /// Returns whether `timestamp_ms` is within the window.
+    pub fn is_fresh(&self, now: Instant, timestamp_ms: u64) -> bool {
+        self.bound_age(now, timestamp_ms) <= self.window.as_secs_f64()
+    }
+
     /// Returns whether the authentic `timestamp_ms` is within the window, and notes a loose bound.
     pub fn check_freshness(&mut self, now: Instant, timestamp_ms: u64) -> bool {
         let age = self.bound_age(now, timestamp_ms);

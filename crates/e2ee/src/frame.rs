@@ -87,7 +87,8 @@ impl From<&Frame> for OutgoingFrame {
 /// A frame's position in sender order. The positions of the frames that a receiver accepts only increase (I6).
 ///
 /// Only `incarnation` and `counter` are compared, so a frame has the same position at every receiver.
-/// A call's reliable frame has the position of the sealed frame that completed it, which several can share.
+/// A call's reliable frame has the position of the sealed frame that completed it, or of the first live frame that has
+/// waited for it. So several frames can share one.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Position {
     /// The publisher's incarnation. In a call, the number counts this side's confirmed sessions and the key is zero.

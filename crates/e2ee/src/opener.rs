@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use blindrelay_proto::bundle::FrameHeader;
 use blindrelay_proto::time::{MAX_CLOCK_RATE, MIN_CLOCK_RATE};
-use blindrelay_proto::{Bundle, Incarnation, Instant};
+use blindrelay_proto::{Bundle, Incarnation, Instant, Track};
 use blindrelay_sframe::{Header, OpeningKey};
+use bytes::Bytes;
+use zeroize::Zeroizing;
 
 use crate::anchor::Anchor;
 use crate::audit::Auditor;
@@ -188,7 +190,10 @@ impl FrameOpener {
             }
             _ => self.open_in_new_epoch(key_id, &metadata, ciphertext)?,
         };
-        let (description, payload, trailer) = decode_plaintext(plaintext.into()).ok_or(OpenError::Malformed)?;
+        // The library retains a call's reliable frames, whereas a live frame passes straight to the application.
+        let is_retained = self.echo_origin.is_some() && header.track == Track::Data;
+        let plaintext = if is_retained { Bytes::from_owner(Zeroizing::new(plaintext)) } else { plaintext.into() };
+        let (description, payload, trailer) = decode_plaintext(plaintext).ok_or(OpenError::Malformed)?;
         self.newest_timestamp_ms = self.newest_timestamp_ms.max(Some(header.timestamp_ms));
         let was_suspended = self.resumed_at.is_some();
         if let Some(origin) = self.echo_origin.filter(|_| trailer.echo_offset_ms != 0)

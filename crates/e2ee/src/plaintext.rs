@@ -2,15 +2,19 @@
 //!
 //! In a call the padding starts with an echo if that fits: the frame's timestamp minus the newest one of the peer. It
 //! proves that the frame was sealed after that, which makes each such frame the answer to a challenge (I7).
-//! Once a session has carried reliable frames, the echo is followed by the count of their segments.
+//! Once a session has carried reliable frames, the echo is followed by the count of their segments, and while some of
+//! the default transfer are under way, by the count of the reliable frames that precede the frame.
 
 use blindrelay_proto::codec;
 use bytes::{Buf, Bytes};
+use zeroize::Zeroize;
 
 use crate::frame::{FrameDescription, OutgoingFrame};
 
 /// A trailer without an echo, and with a low `segment_count`, has this many bytes.
 pub const MIN_TRAILER_LENGTH: usize = 2;
+/// The most bytes that a plaintext has beyond [`OutgoingFrame::get_content_length`].
+pub const MAX_PLAINTEXT_OVERHEAD: usize = 48;
 
 /// What a call's frame states after its payload.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -21,16 +25,43 @@ pub struct Trailer {
     pub segment_count: u64,
     /// Whether this frame is one of them.
     pub is_segment: bool,
+    /// The successor of the index of the newest frame of the default transfer that the sender accepted up to this frame,
+    /// among all reliable frames. It is 0 if the peer is known to have that one, or it was given up.
+    pub reliable_count: u64,
+}
+
+impl Trailer {
+    /// Returns the fields after the echo, which have no bytes in a session without reliable frames.
+    pub fn encode_mark(&self) -> Vec<u8> {
+        match (self.segment_count * 4 + u64::from(self.is_segment), self.reliable_count) {
+            (0, 0) => Vec::new(),
+            (mark, 0) => codec::encode(&mark),
+            (mark, reliable_count) => codec::encode(&(mark + 2, reliable_count)),
+        }
+    }
+
+    /// Returns the trailer whose mark starts `bytes`, with the bytes after that.
+    pub fn decode_mark(echo_offset_ms: i64, bytes: &[u8]) -> (Self, &[u8]) {
+        let (mark, bytes) = codec::decode_prefix::<u64>(bytes).unwrap_or_default();
+        let (reliable_count, bytes) =
+            if mark & 2 == 0 { (0, bytes) } else { codec::decode_prefix(bytes).unwrap_or_default() };
+        (Self { echo_offset_ms, segment_count: mark / 4, is_segment: mark & 1 == 1, reliable_count }, bytes)
+    }
 }
 
 /// Replaces the contents of `plaintext` with those of `frame`.
 pub fn encode_plaintext(frame: &OutgoingFrame, trailer: Trailer, plaintext: &mut Vec<u8>) {
     let FrameDescription { presentation_time_us, codec_parameters } = &frame.description;
+    // A buffer that grows would leave its contents in freed memory.
+    let max_length = frame.get_content_length() + MAX_PLAINTEXT_OVERHEAD;
+    if plaintext.capacity() < max_length {
+        plaintext.zeroize();
+    }
     plaintext.clear();
+    plaintext.reserve(max_length);
     plaintext.extend(codec::encode(&(presentation_time_us, codec_parameters, frame.frame.payload.len())));
     plaintext.extend_from_slice(&frame.frame.payload);
-    let mark = trailer.segment_count * 2 + u64::from(trailer.is_segment);
-    let mark = if mark == 0 { Vec::new() } else { codec::encode(&mark) };
+    let mark = trailer.encode_mark();
     // The length does not depend on the payload's, if that leaves `MIN_TRAILER_LENGTH` bytes of padding.
     let length = match mark.len() {
         0 => plaintext.len().max(frame.padded_length),
@@ -50,8 +81,7 @@ pub fn decode_plaintext(mut plaintext: Bytes) -> Option<(FrameDescription, Bytes
     let description =
         FrameDescription { presentation_time_us, codec_parameters: plaintext.slice_ref(codec_parameters) };
     let (echo_offset_ms, remainder) = codec::decode_prefix(padding).unwrap_or_default();
-    let (mark, _) = codec::decode_prefix::<u64>(remainder).unwrap_or_default();
-    let trailer = Trailer { echo_offset_ms, segment_count: mark / 2, is_segment: mark % 2 == 1 };
+    let (trailer, _) = Trailer::decode_mark(echo_offset_ms, remainder);
     // Unlike a slice, this allocates no reference count for a frame without padding and parameters.
     let payload_length = payload.len();
     plaintext.advance(plaintext.len() - padding.len() - payload_length);
@@ -72,8 +102,10 @@ fn padding_hides_the_lengths_of_the_payload_and_the_description() {
         frame.description = FrameDescription { presentation_time_us, codec_parameters: Bytes::from_static(b"opus") };
         frame.padded_length = 300;
         let mut plaintext = Vec::new();
-        for (segment_count, is_segment, expected_length) in [(0, false, 300), (5, false, 300), (200, true, 301)] {
-            let mut trailer = Trailer { echo_offset_ms: -10_000, segment_count, is_segment };
+        for (segment_count, is_segment, reliable_count, expected_length) in
+            [(0, false, 0, 300), (5, false, 0, 300), (200, true, 0, 301), (0, false, 9, 301)]
+        {
+            let mut trailer = Trailer { echo_offset_ms: -10_000, segment_count, is_segment, reliable_count };
             encode_plaintext(&frame, trailer, &mut plaintext);
             assert_eq!(plaintext.len(), expected_length);
             trailer.echo_offset_ms *= i64::from(payload_length < 290);

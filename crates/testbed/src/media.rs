@@ -85,9 +85,20 @@ impl MediaPool {
         Payload::Genuine(Stamp { index, instance, sequence, send_time, rendition })
     }
 
-    /// Returns the data frame of `length` bytes with this source, instance, index and sequence.
-    pub fn create_data_frame(&self, [id, instance, index, sequence]: [u32; 4], length: usize) -> Frame {
-        self.create_frame([id, instance, index, sequence, 0], Track::Data, false, length)
+    /// Returns the data frame of `length` bytes with this source, instance, index and sequence. It follows `sequence` live
+    /// frames, and its stamp's `rendition` is the low bits of `ended_call_count`.
+    pub fn create_data_frame(
+        &self,
+        [id, instance, index, sequence]: [u32; 4],
+        ended_call_count: u32,
+        length: usize,
+    ) -> Frame {
+        self.create_frame(
+            [id, instance, index, sequence, ended_call_count << SEND_DELAY_BIT_COUNT],
+            Track::Data,
+            false,
+            length,
+        )
     }
 
     fn create_frame(&self, fields: [u32; 5], track: Track, is_keyframe: bool, length: usize) -> Frame {
@@ -234,6 +245,11 @@ impl MediaSource {
     /// Returns the capture time of the next frame.
     pub fn poll_timeout(&self) -> Option<RunTime> {
         self.find_next_capture().map(|(time, _)| time)
+    }
+
+    /// Returns the `sequence` of the next frame's stamp.
+    pub fn get_next_sequence(&self) -> u32 {
+        self.sequence
     }
 
     /// Makes the next picture a keyframe, if the profile obeys such requests.

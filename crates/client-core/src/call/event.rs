@@ -82,7 +82,7 @@ pub enum CallEvent {
         /// The invite that the source used.
         invite: InviteId,
     },
-    /// The other party's next live frame, or the next frame of its default transfer. Each kind is authentic and in order.
+    /// The other party's next live frame, or the next frame of its default transfer. All are authentic and in the sender's order.
     Frame(ReceivedFrame),
     /// The next frame of one of the other party's transfers, except the default one.
     TransferFrame {

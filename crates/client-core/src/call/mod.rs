@@ -209,11 +209,12 @@ impl CallNode {
 
     /// Seals `frame` and returns its counter. A reporter is paused until its owner has polled the call's `Connected`.
     ///
-    /// A data frame is passed to [`send_reliable_frame`](Self::send_reliable_frame) with the default transfer.
+    /// A data frame joins the default transfer. Unlike [`send_reliable_frame`](Self::send_reliable_frame), this suits a live
+    /// source that cannot wait: it accepts the frame even if later live frames then become stale behind it.
     pub fn send_frame(&mut self, now: Now, frame: impl Into<OutgoingFrame>) -> Result<u64, SealError> {
         let frame = frame.into();
         if frame.frame.track == Track::Data {
-            return self.send_reliable_frame(now, TransferId::DEFAULT, frame);
+            return self.queue_frame(now, TransferId::DEFAULT, frame, true);
         }
         self.detect_suspension(now.instant);
         self.check_sending()?;

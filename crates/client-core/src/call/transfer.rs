@@ -38,9 +38,19 @@ impl CallNode {
         transfer: TransferId,
         frame: impl Into<OutgoingFrame>,
     ) -> Result<u64, SealError> {
+        self.queue_frame(now, transfer, frame.into(), false)
+    }
+
+    pub(super) fn queue_frame(
+        &mut self,
+        now: Now,
+        transfer: TransferId,
+        frame: OutgoingFrame,
+        is_live: bool,
+    ) -> Result<u64, SealError> {
         self.detect_suspension(now.instant);
         self.check_sending()?;
-        let index = self.session.queue_frame(now, transfer, frame.into())?;
+        let index = self.session.queue_frame(now, transfer, frame, is_live)?;
         self.seal_segments(now);
         Ok(index)
     }
@@ -83,7 +93,8 @@ impl CallNode {
         self.is_peer_heard(now)
             && !self.session.is_changing_session(now)
             && !self.sender.is_link_silent(now, RECONNECTING_TIMEOUT, &self.connection)
-            && self.sender.get_unsent_duration(now, &self.connection) <= max_backlog
+            && (self.session.is_blocking_live_media(now)
+                || self.sender.get_unsent_duration(now, &self.connection) <= max_backlog)
     }
 
     pub(super) fn report_progress(&mut self, has_sealed: bool) {

@@ -331,7 +331,7 @@ impl CallHandle {
 
     async fn dispatch_frame(&self, frame: OutgoingFrame, capture_time: Option<Instant>) -> Result<u64, Error> {
         if self.is_reliable(frame.frame.track, capture_time) {
-            return self.send_reliable_frame(TransferId::DEFAULT, frame).await;
+            return self.queue_frame(TransferId::DEFAULT, frame, capture_time.is_some()).await;
         }
         self.run_send_command(capture_time, move |node, now| node.send_frame(now, frame)).await
     }
@@ -342,11 +342,19 @@ impl CallHandle {
         transfer: TransferId,
         frame: impl Into<OutgoingFrame>,
     ) -> Result<u64, Error> {
-        let (frame, mut changes) = (frame.into(), self.shared.progress.clone());
+        self.queue_frame(transfer, frame.into(), false).await
+    }
+
+    /// A frame that `is_live` is a data frame of the default transfer.
+    async fn queue_frame(&self, transfer: TransferId, frame: OutgoingFrame, is_live: bool) -> Result<u64, Error> {
+        let mut changes = self.shared.progress.clone();
         loop {
             changes.mark_unchanged();
             let frame = frame.clone();
-            let command = self.restrict_to_call(move |node, now| node.send_reliable_frame(now, transfer, frame));
+            let command = self.restrict_to_call(move |node, now| match is_live {
+                true => node.send_frame(now, frame),
+                false => node.send_reliable_frame(now, transfer, frame),
+            });
             match self.get_driver()?.call_without_backpressure(command).await? {
                 Err(SealError::BufferFull) => {}
                 result => return Ok(result?),
@@ -390,7 +398,7 @@ impl CallHandle {
             frame.frame.track != Track::Video && self.is_reliable(frame.frame.track, capture_time)
         };
         for frame in Vec::from_iter(frames.extract_if(.., is_queued)) {
-            self.send_reliable_frame(TransferId::DEFAULT, frame).await?;
+            self.dispatch_frame(frame, capture_time).await?;
         }
         if frames.is_empty() {
             return Ok(());

@@ -162,3 +162,32 @@ fn live_input_does_not_wait_for_a_suspended_party_or_a_full_transfer() {
         assert!(accepts_input(network.parties[CALLER].node.node(), network.now));
     }
 }
+
+/// Sends 6 s of data, audio and video in turn, with an outage of the caller for `outage_ms` after the first second.
+/// Returns the track and the index of each frame that the listener outputs.
+fn send_mixed_frames(seed: u64, outage_ms: usize) -> Vec<(Track, usize)> {
+    let mut network = connect_caller(LinkProfile { rtt_ms: 80.0, loss_percent: 5.0, ..LinkProfile::default() }, seed);
+    for index in 0..900 {
+        network.parties[CALLER].is_partitioned = (1000..1000 + outage_ms).contains(&(index / 3 * 20));
+        let (track, length) = [(Track::Data, 900), (Track::Audio, 80), (Track::Video, 900)][index % 3];
+        let frame = Frame { track, is_keyframe: index % 150 == 2, ..create_frame(index, length) };
+        network.parties[CALLER].node.node_mut().send_frame(network.now, frame).unwrap();
+        network.run_for(if track == Track::Video { 20 } else { 0 });
+    }
+    network.wait_for_receipts(CALLER, 10_000);
+    network.run_for(1000);
+    let frames = Vec::from_iter(network.events[LISTENER].iter().filter_map(CallEvent::get_frame));
+    assert!(frames.is_sorted_by_key(|received| received.position), "seed {seed}: a position decreases");
+    let describe_frame = |frame: &Frame| (frame.track, usize::from_le_bytes(*frame.payload.first_chunk().unwrap()));
+    frames.iter().map(|received| describe_frame(&received.frame)).collect()
+}
+
+#[test]
+fn data_and_live_frames_keep_the_order_of_the_sender() {
+    for (seed, outage_ms) in (0..).zip([0, 0, 0, 300, 1100, 2600, 4000]) {
+        let frames = send_mixed_frames(seed, outage_ms);
+        assert!(frames.is_sorted_by(|first, second| first.1 < second.1), "outage_ms {outage_ms}: {frames:?}");
+        assert_eq!(frames.iter().filter(|(track, _)| *track == Track::Data).count(), 300, "outage_ms {outage_ms}");
+        assert!(outage_ms > 0 || frames.len() == 900, "seed {seed}: only {} frames arrive", frames.len());
+    }
+}

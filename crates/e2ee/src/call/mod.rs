@@ -1,7 +1,9 @@
 //! Calls: two parties, one stream in each direction.
 
 mod caller;
+mod delivery;
 mod handshake;
+mod held_frames;
 mod ledger;
 mod listener;
 mod padding;
@@ -296,9 +298,20 @@ impl CallSession {
     }
 
     /// Queues `frame` for reliable delivery in `transfer`, and returns its index among the call's reliable frames.
-    pub fn queue_frame(&mut self, now: Now, transfer: TransferId, frame: OutgoingFrame) -> Result<u64, SealError> {
+    /// If its source `is_live`, the buffer is not kept short for the sake of the live frames that follow.
+    pub fn queue_frame(
+        &mut self,
+        now: Now,
+        transfer: TransferId,
+        frame: OutgoingFrame,
+        is_live: bool,
+    ) -> Result<u64, SealError> {
         self.expire_sessions(now);
-        if self.is_connected() { self.slot.queue_frame(now.instant, transfer, frame) } else { Err(SealError::Paused) }
+        if self.is_connected() {
+            self.slot.queue_frame(now.instant, transfer, frame, is_live)
+        } else {
+            Err(SealError::Paused)
+        }
     }
 
     /// Seals the next segment of the reliable frames into the open bundle, if one is due, and returns its length. While the
@@ -316,6 +329,11 @@ impl CallSession {
     /// Returns whether this side has sealed a live frame within 2 s.
     pub fn has_live_media(&self, now: Instant) -> bool {
         self.slot.transfers.sender.window.has_live_media(now)
+    }
+
+    /// Returns whether live frames wait at the peer for a segment that is yet to be sealed.
+    pub fn is_blocking_live_media(&self, now: Instant) -> bool {
+        self.slot.transfers.sender.is_blocking_live_media(now)
     }
 
     /// Records that the frames take another path from now on, whose round trip may be longer.

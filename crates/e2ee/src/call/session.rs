@@ -12,6 +12,7 @@ use blindrelay_proto::{Entropy, ExchangeKey, Incarnation, Instant, InviteId, Rou
 use bytes::Bytes;
 use zeroize::Zeroizing;
 
+use super::held_frames::HeldFrames;
 use super::ledger::{Ledger, get_frame_checksum};
 use super::signal::{Answer, Body, CallEnd, CallSignal, EndStage, Message};
 use super::stall_check::ReceiveHistory;
@@ -94,6 +95,7 @@ pub struct Session {
     pub answer: Answer,
     pub ledger: Ledger,
     pub receive_history: ReceiveHistory,
+    pub held_frames: HeldFrames,
     /// The successor of the last accepted counter, and how many of the lower ones belong to segments.
     pub next_peer_counter: u64,
     peer_segment_count: u64,
@@ -148,6 +150,7 @@ impl Session {
             answer: Answer::Busy,
             ledger: Ledger::new(incarnation),
             receive_history: ReceiveHistory::default(),
+            held_frames: HeldFrames::default(),
             next_peer_counter: 0,
             peer_segment_count: 0,
             segment_count: 0,
@@ -223,18 +226,24 @@ impl Session {
         !self.is_lapsed(now) && (self.is_caller() || self.answer == Answer::Accepted)
     }
 
-    /// Seals a live frame.
-    pub fn seal_frame(&mut self, now: Instant, frame: &OutgoingFrame) -> Result<u64, SealError> {
-        let counter = self.seal_with_trailer(now, frame, false)?;
+    /// Seals a live frame, whose trailer states `reliable_count`.
+    pub fn seal_frame(&mut self, now: Instant, frame: &OutgoingFrame, reliable_count: u64) -> Result<u64, SealError> {
+        let counter = self.seal_with_trailer(now, frame, false, reliable_count)?;
         self.ledger.record_sent_frame(get_frame_checksum(self.sealer.get_last_ciphertext()));
         Ok(counter)
     }
 
     pub fn seal_segment(&mut self, now: Instant, payload: Bytes) -> Result<u64, SealError> {
-        self.seal_with_trailer(now, &Frame { track: Track::Data, is_keyframe: false, payload }.into(), true)
+        self.seal_with_trailer(now, &Frame { track: Track::Data, is_keyframe: false, payload }.into(), true, 0)
     }
 
-    fn seal_with_trailer(&mut self, now: Instant, frame: &OutgoingFrame, is_segment: bool) -> Result<u64, SealError> {
+    fn seal_with_trailer(
+        &mut self,
+        now: Instant,
+        frame: &OutgoingFrame,
+        is_segment: bool,
+        reliable_count: u64,
+    ) -> Result<u64, SealError> {
         if self.is_lapsed(now) {
             return Err(SealError::Paused);
         }
@@ -244,7 +253,7 @@ impl Session {
         // An offset of 0 would mean no echo, and the echo of an earlier timestamp is true as well.
         let echo_offset_ms = offset_ms.map_or(0, |offset_ms| if offset_ms == 0 { 1 } else { offset_ms });
         let segment_count = self.segment_count + u64::from(is_segment);
-        self.sealer.trailer = Trailer { echo_offset_ms, segment_count, is_segment };
+        self.sealer.trailer = Trailer { echo_offset_ms, segment_count, is_segment, reliable_count };
         let counter = self.sealer.seal_frame(now, frame)?;
         (self.segment_count, self.last_sent) = (segment_count, now);
         Ok(counter)
@@ -259,23 +268,14 @@ impl Session {
         self.ledger.sent_count + self.segment_count
     }
 
-    /// Records the `frame` that `opener` has just accepted, and returns how many live frames and how many segments are
-    /// missing before it. A refused live frame has no `ciphertext`.
-    pub fn record_received_frame(
-        &mut self,
-        now: Instant,
-        frame: &ReceivedFrame,
-        ciphertext: Option<&[u8]>,
-    ) -> (u64, u64) {
+    /// Records the `frame` that `opener` has just accepted, and returns how many segments are missing before it.
+    pub fn record_received_frame(&mut self, now: Instant, frame: &ReceivedFrame) -> u64 {
         let Trailer { segment_count, is_segment, .. } = self.opener.trailer;
         self.receive_history.record_frame(frame.timestamp_ms, self.next_peer_counter);
         self.next_peer_counter = frame.position.counter.saturating_add(1);
         self.last_heard = now;
         let expected_count = std::mem::replace(&mut self.peer_segment_count, segment_count) + u64::from(is_segment);
-        let index = frame.position.counter.saturating_sub(segment_count);
-        let missing_count =
-            if is_segment { 0 } else { self.ledger.record_received_frame(index, ciphertext.map(get_frame_checksum)) };
-        (missing_count, segment_count.saturating_sub(expected_count))
+        segment_count.saturating_sub(expected_count)
     }
 
     /// Lapses the session, because the peer has frames that this process has not sent. The process was restored from a
@@ -289,6 +289,7 @@ impl Session {
         if let Some(resumed_at) = context.resumed_at.filter(|time| *time > self.running_since) {
             self.running_since = resumed_at;
             self.opener.record_suspension(resumed_at);
+            self.held_frames = HeldFrames::default();
             self.schedule_challenge(now, Duration::ZERO);
         }
     }

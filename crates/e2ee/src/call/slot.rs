@@ -7,6 +7,7 @@ use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Bundle, Instant, InviteId, Route};
 
 use super::CallEvent;
+use super::delivery::FrameDelivery;
 use super::handshake::CallerToken;
 use super::ledger::LedgerHistory;
 use super::padding::AudioPadding;
@@ -75,7 +76,7 @@ impl CallSlot {
         let call = self.call.as_mut().ok_or(SealError::Paused)?;
         let mut padding = call.padding;
         padding.pad_frame(&mut frame);
-        let counter = call.session.seal_frame(now, &frame)?;
+        let counter = call.session.seal_frame(now, &frame, self.transfers.sender.get_reliable_count())?;
         call.padding = padding;
         self.transfers.sender.window.record_live_frame(now);
         Ok(counter)
@@ -87,10 +88,11 @@ impl CallSlot {
         now: Instant,
         transfer: TransferId,
         mut frame: OutgoingFrame,
+        is_live: bool,
     ) -> Result<u64, SealError> {
         let call = self.call.as_mut().ok_or(SealError::Paused)?;
         frame.check_limits()?;
-        if !self.transfers.sender.has_room(now, transfer) {
+        if !self.transfers.sender.has_room(now, transfer, is_live) {
             return Err(SealError::BufferFull);
         }
         call.padding.pad_frame(&mut frame);
@@ -332,27 +334,10 @@ impl CallSlot {
         // A listener seals frames only after it has accepted the call.
         self.accept_call(context);
         frame.position.incarnation.number = self.session_count;
-        let Some(session) = self.get_session_mut() else { return };
-        let is_segment = session.opener.trailer.is_segment;
-        let is_refused = !is_segment && context.is_output_full.as_ref().is_some_and(|is_output_full| is_output_full());
-        let (frame_count, lost_count) = session.record_received_frame(now, &frame, (!is_refused).then_some(ciphertext));
-        if frame_count > 0 {
-            context.output.push_event(CallEvent::Gap { frame_count });
+        if let Some(Call { session, .. }) = &mut self.call {
+            FrameDelivery { now, session, receiver: &mut self.transfers.receiver, context }
+                .handle_frame(frame, ciphertext);
         }
-        if lost_count > 0 {
-            self.transfers.receiver.schedule_receipt(now);
-            context.output.push_event(CallEvent::SegmentsLost { segment_count: lost_count });
-        }
-        if is_segment {
-            context.output.push_event(CallEvent::SegmentReceived);
-            return self.transfers.receiver.handle_segment(now, &frame, &mut context.output);
-        }
-        if is_refused {
-            context.output.counters.increment("slow_consumer_frame_dropped");
-        } else {
-            self.transfers.receiver.record_live_frame();
-        }
-        context.output.push_event(if is_refused { CallEvent::FrameRefused } else { CallEvent::Frame(frame) });
     }
 
     /// Accepts no more frames, and ends the call once both parties have the other's last frame.

@@ -171,6 +171,7 @@ impl Sink {
         if received.frame.track == Track::Data {
             return self.transfer_checker.check_frame(&mut shared.recorder.record.outcomes, time, payload);
         }
+        self.transfer_checker.check_live_frame(&mut shared.recorder.record.outcomes, time, payload);
         // A call party sends only its highest rendition, under the number 1.
         let has_rendition = received.frame.track == Track::Video && self.route.is_broadcast();
         if matches!(payload, Payload::Genuine(stamp) if has_rendition && received.rendition != stamp.rendition + 1) {

@@ -124,7 +124,9 @@ impl Client for Party {
                     }
                 }
             }
-            self.data_source.send_frames(&shared.pool, time, self.host.node_mut(), local_now);
+            let live_count =
+                source.get_next_sequence() - self.blocked_input.as_ref().map_or(0, |queue| queue.len() as u32);
+            self.data_source.send_frames(&shared.pool, time, live_count, self.host.node_mut(), local_now);
         }
         self.host.advance_node(now, outbox);
         self.recorder.record_output(&mut shared.recorder, time);

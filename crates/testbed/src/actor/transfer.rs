@@ -1,5 +1,6 @@
 //! The reliable data that a call party sends beside its live media.
 
+use blindrelay_client::TransferId;
 use blindrelay_client::node::CallNode;
 use blindrelay_proto::Now;
 
@@ -24,12 +25,22 @@ impl DataSource {
         Self { id, instance, start, frames_per_s, next_index: 0, ended_call_count: 0 }
     }
 
-    /// Passes the frames that are due at `time` to `node`, whose clock reads `local_now`.
-    pub fn send_frames(&mut self, pool: &MediaPool, time: RunTime, node: &mut CallNode, local_now: Now) {
+    /// Passes the frames that are due at `time` to `node`, whose clock reads `local_now`. It has been offered `live_count` live frames.
+    pub fn send_frames(
+        &mut self,
+        pool: &MediaPool,
+        time: RunTime,
+        live_count: u32,
+        node: &mut CallNode,
+        local_now: Now,
+    ) {
         while f64::from(self.next_index) < (time - self.start).as_secs_f64() * self.frames_per_s {
-            let frame =
-                pool.create_data_frame([self.id, self.instance, self.next_index, self.ended_call_count], FRAME_LENGTH);
-            if node.send_frame(local_now, frame).is_err() {
+            let frame = pool.create_data_frame(
+                [self.id, self.instance, self.next_index, live_count],
+                self.ended_call_count,
+                FRAME_LENGTH,
+            );
+            if node.send_reliable_frame(local_now, TransferId::DEFAULT, frame).is_err() {
                 return;
             }
             self.next_index += 1;

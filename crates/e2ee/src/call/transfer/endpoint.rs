@@ -31,6 +31,8 @@ impl TransferEndpoint {
         self.incarnations.truncate(MAX_INCARNATION_COUNT - 1);
         self.incarnations.push_front(session.get_incarnation());
         self.sender.start_session();
+        // The peer may have restarted, and then counts its frames from 0.
+        self.receiver.reliable_count = 0;
         self.request_time = self.sender.get_interrupted_incarnation(session).map(|_| now);
     }
 

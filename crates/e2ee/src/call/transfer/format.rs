@@ -3,15 +3,16 @@
 use blindrelay_proto::id::{hash_parts, truncate};
 use blindrelay_proto::{Track, codec};
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use zeroize::Zeroizing;
 
 use crate::call::signal::Checksum;
 use crate::frame::{Frame, OutgoingFrame, ReceivedFrame};
-use crate::plaintext::{Trailer, decode_plaintext, encode_plaintext};
+use crate::plaintext::{MAX_PLAINTEXT_OVERHEAD, Trailer, decode_plaintext, encode_plaintext};
 
-/// The most bytes that a record, a segment or a chunk needs besides its contents.
+/// The most bytes that a segment or a chunk needs besides its contents.
 pub const MAX_FRAMING_LENGTH: usize = 32;
+const LABEL_LENGTH: usize = 3;
 
 /// Names a sequence of reliable frames within one direction of a call. The sender chooses it. Transfers take turns on
 /// the path, so a long one does not delay a short one.
@@ -19,7 +20,8 @@ pub const MAX_FRAMING_LENGTH: usize = 32;
 pub struct TransferId(pub u32);
 
 impl TransferId {
-    /// The transfer of a call's data track. The receiver gets its frames like live ones.
+    /// The transfer of a call's data track. Its frames and the live ones keep the sender's order among each other, so a
+    /// live frame waits for the earlier ones, and is dropped if that makes it stale. Other transfers delay no live frame.
     pub const DEFAULT: Self = Self(0);
 }
 
@@ -28,7 +30,12 @@ impl TransferId {
 pub struct Chunk {
     pub transfer: TransferId,
     pub ends_record: bool,
+    #[serde(deserialize_with = "deserialize_zeroizing")]
     pub bytes: Bytes,
+}
+
+fn deserialize_zeroizing<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, D::Error> {
+    <&[u8]>::deserialize(deserializer).map(|bytes| Bytes::from_owner(Zeroizing::new(bytes.to_vec())))
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -76,28 +83,30 @@ pub fn compute_checksum(encoded_segment: &[u8]) -> Checksum {
 }
 
 /// Returns the record of `frame`: its plaintext and then its three labels. It is zeroized with its last clone.
-pub fn encode_record(frame: &OutgoingFrame) -> Bytes {
-    let mut record = Zeroizing::new(Vec::with_capacity(frame.get_content_length() + MAX_FRAMING_LENGTH));
-    encode_plaintext(frame, Trailer::default(), &mut record);
+pub fn encode_record(frame: &OutgoingFrame, reliable_count: u64) -> Bytes {
+    let capacity = frame.get_content_length() + MAX_PLAINTEXT_OVERHEAD + LABEL_LENGTH;
+    let mut record = Zeroizing::new(Vec::with_capacity(capacity));
+    encode_plaintext(frame, Trailer { reliable_count, ..Trailer::default() }, &mut record);
     record.extend(codec::encode(&(frame.frame.track, frame.frame.is_keyframe, frame.get_layer())));
     Bytes::from_owner(record)
 }
 
-/// Returns the frame in `record`, with the position and the timestamp of `carrier`.
-pub fn decode_record(mut record: Bytes, carrier: &ReceivedFrame) -> Option<ReceivedFrame> {
-    let (plaintext, labels) = record.split_last_chunk::<3>()?;
+/// Returns the frame in `record`, with the position and the timestamp of `carrier`, and its `reliable_count`.
+pub fn decode_record(mut record: Bytes, carrier: &ReceivedFrame) -> Option<(ReceivedFrame, u64)> {
+    let (plaintext, labels) = record.split_last_chunk::<LABEL_LENGTH>()?;
     let (track, is_keyframe, rendition): (Track, bool, u8) = codec::decode(labels).ok()?;
     record.truncate(plaintext.len());
-    let (description, payload, _) = decode_plaintext(record)?;
+    let (description, payload, trailer) = decode_plaintext(record)?;
     let sent = OutgoingFrame { frame: Frame { track, is_keyframe, payload }, description, rendition, padded_length: 0 };
     sent.check_limits().ok()?;
     let ReceivedFrame { position, timestamp_ms, .. } = *carrier;
-    Some(ReceivedFrame {
+    let frame = ReceivedFrame {
         is_reliable: true,
         rendition: sent.get_layer(),
         frame: sent.frame,
         description: sent.description,
         position,
         timestamp_ms,
-    })
+    };
+    Some((frame, trailer.reliable_count))
 }

@@ -12,4 +12,5 @@ mod window;
 
 pub use self::endpoint::TransferEndpoint;
 pub use self::format::TransferId;
+pub use self::receiver::TransferReceiver;
 pub use self::sender::TransferProgress;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use blindrelay_proto::Instant;
 use bytes::Bytes;
+use zeroize::Zeroizing;
 
 use super::format::{Chunk, MAX_FRAMING_LENGTH, Segment, TransferId, compute_checksum, decode_record};
 use super::sender::{MAX_PENDING_COUNT, MAX_PENDING_LENGTH};
@@ -22,6 +23,15 @@ const MAX_RANGE_COUNT: usize = 16;
 const RECEIPT_DELAY: Duration = Duration::from_millis(3);
 /// The least time between receipts. A relay accepts 20 signals per second from a source.
 const RECEIPT_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A complete frame that is not yet output.
+pub struct ReliableFrame {
+    pub transfer: TransferId,
+    pub frame: ReceivedFrame,
+    /// The successor of its index among the reliable frames if it belongs to the default transfer, and otherwise 0.
+    pub reliable_count: u64,
+    length: usize,
+}
 
 struct UnreadFrame {
     /// Its index among all frames of the output, including live ones.
@@ -46,6 +56,8 @@ pub struct TransferReceiver {
     /// How many frames the peer has accepted, as far as it is known, and how many of them were output or reported missing.
     pub peer_accepted_count: u64,
     settled_count: u64,
+    /// That of the newest frame of the default transfer that was output in this session.
+    pub reliable_count: u64,
     stream_id: Option<u32>,
     next_index: u64,
     checksum: Checksum,
@@ -128,13 +140,20 @@ impl TransferReceiver {
 
     fn start_stream(&mut self, stream_id: Option<u32>, earlier_frame_count: u64) {
         (self.stream_id, self.next_index, self.frame_count) = (stream_id, 0, 0);
+        self.reliable_count = 0;
         self.checksum = Checksum::default();
         (self.settled_count, self.peer_accepted_count) = (earlier_frame_count, earlier_frame_count);
         self.buffers = Buffers::default();
     }
 
-    /// Outputs the frames that the segment in `carrier` completes.
-    pub fn handle_segment(&mut self, now: Instant, carrier: &ReceivedFrame, output: &mut Output<CallEvent>) {
+    /// Adds the frames that the segment in `carrier` completes to `frames`. Each must then be passed to `output_frame`.
+    pub fn handle_segment(
+        &mut self,
+        now: Instant,
+        carrier: &ReceivedFrame,
+        frames: &mut Vec<ReliableFrame>,
+        output: &mut Output<CallEvent>,
+    ) {
         let Some(segment) = Segment::decode(&carrier.frame.payload) else {
             return output.counters.increment("segment_malformed");
         };
@@ -169,28 +188,42 @@ impl TransferReceiver {
             }
             self.next_index += 1;
             self.checksum = combine_checksums(self.checksum, checksum);
-            segment.chunks.into_iter().for_each(|chunk| self.append_chunk(chunk, carrier, output));
+            frames.extend(segment.chunks.into_iter().filter_map(|chunk| self.append_chunk(chunk, carrier, output)));
         }
     }
 
-    fn append_chunk(&mut self, chunk: Chunk, carrier: &ReceivedFrame, output: &mut Output<CallEvent>) {
+    fn append_chunk(
+        &mut self,
+        chunk: Chunk,
+        carrier: &ReceivedFrame,
+        output: &mut Output<CallEvent>,
+    ) -> Option<ReliableFrame> {
         let Chunk { transfer, ends_record, mut bytes } = chunk;
         if !ends_record {
             self.buffers.length += bytes.len() + MAX_FRAMING_LENGTH;
-            return self.buffers.records.entry(transfer).or_default().push(bytes);
+            self.buffers.records.entry(transfer).or_default().push(bytes);
+            return None;
         }
         if let Some(mut parts) = self.buffers.records.remove(&transfer) {
             self.buffers.length -= parts.iter().map(|part| part.len() + MAX_FRAMING_LENGTH).sum::<usize>();
             parts.push(bytes);
-            bytes = parts.concat().into();
+            bytes = Bytes::from_owner(Zeroizing::new(parts.concat()));
         }
-        self.frame_count += 1;
         self.settled_count = self.settled_count.saturating_add(1);
         let length = bytes.len();
-        let Some(frame) = decode_record(bytes, carrier) else {
+        let Some((frame, reliable_count)) = decode_record(bytes, carrier) else {
+            self.frame_count += 1;
             output.counters.increment("segment_malformed");
-            return output.push_event(CallEvent::SessionGap { frame_count: 1 });
+            output.push_event(CallEvent::SessionGap { frame_count: 1 });
+            return None;
         };
+        Some(ReliableFrame { transfer, frame, reliable_count, length })
+    }
+
+    pub fn output_frame(&mut self, reliable: ReliableFrame, output: &mut Output<CallEvent>) {
+        let ReliableFrame { transfer, frame, reliable_count, length } = reliable;
+        self.frame_count += 1;
+        self.reliable_count = self.reliable_count.max(reliable_count);
         self.unread_frames.push_back(UnreadFrame { output_index: self.output_count, length });
         self.unread_length += length;
         self.output_count += 1;

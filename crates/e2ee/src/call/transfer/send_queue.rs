@@ -41,6 +41,13 @@ impl SendQueue {
         self.0.iter().find(|transfer| transfer.id == id).map_or(0, |transfer| transfer.queued_length)
     }
 
+    /// Gives the transfer `id` the next turn.
+    pub fn prioritize_transfer(&mut self, id: TransferId) {
+        if let Some(index) = self.0.iter().position(|transfer| transfer.id == id) {
+            self.0.make_contiguous()[..=index].rotate_right(1);
+        }
+    }
+
     pub fn push_record(&mut self, id: TransferId, frame_index: u64, record: Bytes) {
         let index = self.0.iter().position(|transfer| transfer.id == id).unwrap_or_else(|| {
             self.0.push_back(Transfer { id, records: VecDeque::new(), queued_length: 0 });

@@ -71,6 +71,8 @@ struct Stream {
     /// Of all segments.
     checksum: Checksum,
     first_index: u64,
+    /// The successor of the newest segment of the default transfer.
+    default_end_index: u64,
     /// The segments that are new or lost.
     unsent_indexes: BTreeSet<u64>,
     flight: VecDeque<Transmission>,
@@ -92,6 +94,7 @@ impl Stream {
             segments: VecDeque::new(),
             checksum: Checksum::default(),
             first_index: 0,
+            default_end_index: 0,
             unsent_indexes: BTreeSet::new(),
             flight: VecDeque::new(),
             flight_length: 0,
@@ -109,6 +112,9 @@ impl Stream {
     fn append_segment(&mut self, queue: &mut SendQueue, max_length: usize) {
         let (index, earlier_checksum) = (self.get_end_index(), queue.continues_record().then_some(self.checksum));
         let chunks = queue.take_chunks(max_length, &mut self.record_lengths);
+        if chunks.iter().any(|chunk| chunk.transfer == TransferId::DEFAULT) {
+            self.default_end_index = index + 1;
+        }
         let payload = Segment { stream: self.header, index, earlier_checksum, chunks }.encode();
         let checksum = combine_checksums(self.checksum, compute_checksum(&payload));
         self.segments.push_back((payload, std::mem::replace(&mut self.checksum, checksum)));
@@ -135,6 +141,8 @@ pub struct TransferSender {
     pub window: SendWindow,
     /// How many frames were accepted for this peer.
     pub accepted_count: u64,
+    /// Its value after the newest frame of the default transfer.
+    default_count: u64,
     pub progress: TransferProgress,
     pending_length: usize,
     queue: SendQueue,
@@ -149,16 +157,43 @@ pub struct TransferSender {
 
 impl TransferSender {
     /// Returns whether a frame of `transfer` may be queued. A queue of one window keeps the path busy, and is short enough
-    /// for a hang-up to deliver. Beside live media it may be longer, because their source would wait too.
-    pub fn has_room(&self, now: Instant, transfer: TransferId) -> bool {
-        self.progress.pending_count < MAX_PENDING_COUNT as u64
-            && self.pending_length < MAX_PENDING_LENGTH
-            && (self.window.has_live_media(now) || self.queue.get_queued_length(transfer) < self.window.get_length(now))
+    /// for a hang-up to deliver. A source that `is_live` cannot wait, or its live frames would be sealed late, as fresh ones.
+    pub fn has_room(&self, now: Instant, transfer: TransferId, is_live: bool) -> bool {
+        let queued_length = self.queue.get_queued_length(transfer);
+        let is_short = match self.window.has_live_media(now) {
+            false => queued_length < self.window.get_length(now),
+            true if is_live || transfer != TransferId::DEFAULT => true,
+            // All later live frames wait for these bytes.
+            true => {
+                let flight_length = self.stream.as_ref().map_or(0, |stream| stream.flight_length);
+                queued_length + flight_length < self.window.get_live_length(now)
+            }
+        };
+        is_short && self.progress.pending_count < MAX_PENDING_COUNT as u64 && self.pending_length < MAX_PENDING_LENGTH
+    }
+
+    /// Returns the `reliable_count` of the next live frame's trailer.
+    pub fn get_reliable_count(&self) -> u64 {
+        let is_in_stream = self.stream.as_ref().is_some_and(|stream| stream.first_index < stream.default_end_index);
+        if is_in_stream || self.queue.get_queued_length(TransferId::DEFAULT) > 0 { self.default_count } else { 0 }
+    }
+
+    /// Returns whether live frames wait at the peer for a segment that is yet to be sealed.
+    pub fn is_blocking_live_media(&self, now: Instant) -> bool {
+        let has_unsent_segment =
+            |stream: &Stream| stream.unsent_indexes.range(..stream.default_end_index).next().is_some();
+        self.window.has_live_media(now)
+            && (self.queue.get_queued_length(TransferId::DEFAULT) > 0
+                || self.stream.as_ref().is_some_and(has_unsent_segment))
     }
 
     /// Queues `frame`, and returns its index among the reliable frames to this peer.
     pub fn push_frame(&mut self, transfer: TransferId, frame: &OutgoingFrame) -> u64 {
-        let record = encode_record(frame);
+        let is_default = transfer == TransferId::DEFAULT;
+        if is_default {
+            self.default_count = self.accepted_count + 1;
+        }
+        let record = encode_record(frame, if is_default { self.default_count } else { 0 });
         self.pending_length += record.len();
         self.progress.pending_count += 1;
         self.queue.push_record(transfer, self.accepted_count, record);
@@ -256,10 +291,15 @@ impl TransferSender {
         if self.progress.pending_count == 0 || may_be_restored || self.get_interrupted_incarnation(session).is_some() {
             return None;
         }
+        let is_blocking = self.is_blocking_live_media(now);
+        if is_blocking {
+            self.queue.prioritize_transfer(TransferId::DEFAULT);
+        }
+        let is_paced = self.window.has_live_media(now) && !is_blocking;
         let earlier_frame_count = self.accepted_count - self.progress.pending_count;
         let stream = self.stream.get_or_insert_with(|| Stream::new(now, session, earlier_frame_count));
         let is_idle = stream.unsent_indexes.is_empty() && self.queue.is_empty();
-        let max_length = if is_idle { None } else { self.window.request_segment(now, stream.flight_length) };
+        let max_length = if is_idle { None } else { self.window.request_segment(now, stream.flight_length, is_paced) };
         if let Some(max_length) = max_length.filter(|_| stream.unsent_indexes.is_empty()) {
             stream.append_segment(&mut self.queue, max_length);
         }
@@ -278,7 +318,9 @@ impl TransferSender {
             let flight_length = stream.flight_length;
             stream.flight.push_back(Transmission { counter, index, length, seal_time: now, flight_length });
             stream.flight_length += length;
-            self.window.record_segment(now, length);
+            if is_paced {
+                self.window.record_paced_segment(now, length);
+            }
         }
         Some(length)
     }

@@ -12,6 +12,9 @@ use blindrelay_proto::timeouts::MAX_ROUND_TRIP;
 /// The window holds this many bytes, plus those that were confirmed within a round trip and `QUEUE_DURATION`.
 const MIN_WINDOW_LENGTH: usize = 6000;
 const QUEUE_DURATION: Duration = Duration::from_millis(400);
+/// The same for the default transfer beside live media. The duration covers the interval of receipts.
+const MIN_LIVE_WINDOW_LENGTH: usize = 500;
+const LIVE_QUEUE_DURATION: Duration = Duration::from_millis(150);
 /// A window is split into this many segments. Each is confirmed as a whole, so a single one would hide the path's rate.
 const SEGMENT_COUNT: usize = 12;
 const MIN_SEGMENT_LENGTH: usize = 400;
@@ -113,15 +116,23 @@ impl SendWindow {
 
     /// Returns how many bytes may be in flight.
     pub fn get_length(&self, now: Instant) -> usize {
-        let start = now - (self.get_round_trip() + QUEUE_DURATION);
-        let recent_lengths = self.confirmations.iter().filter(|(time, _)| *time >= start).map(|(_, length)| length);
-        MIN_WINDOW_LENGTH + recent_lengths.sum::<usize>()
+        MIN_WINDOW_LENGTH + self.sum_confirmations(now, QUEUE_DURATION)
+    }
+
+    /// Returns how many bytes may precede a live frame that must follow them.
+    pub fn get_live_length(&self, now: Instant) -> usize {
+        MIN_LIVE_WINDOW_LENGTH + self.sum_confirmations(now, LIVE_QUEUE_DURATION)
+    }
+
+    fn sum_confirmations(&self, now: Instant, queue_duration: Duration) -> usize {
+        let start = now - (self.get_round_trip() + queue_duration);
+        self.confirmations.iter().filter(|(time, _)| *time >= start).map(|(_, length)| length).sum()
     }
 
     /// Returns the length that a waiting segment may have, if it may now follow the `flight_length` bytes in flight.
-    pub fn request_segment(&mut self, now: Instant, flight_length: usize) -> Option<usize> {
+    pub fn request_segment(&mut self, now: Instant, flight_length: usize, is_paced: bool) -> Option<usize> {
         let mut length = Some(self.get_length(now)).filter(|length| flight_length < *length)? / SEGMENT_COUNT;
-        if self.has_live_media(now) {
+        if is_paced {
             if now < self.release_time {
                 self.is_rate_limited = true;
                 return None;
@@ -131,10 +142,8 @@ impl SendWindow {
         Some(length.clamp(MIN_SEGMENT_LENGTH, MAX_SEGMENT_LENGTH))
     }
 
-    pub fn record_segment(&mut self, now: Instant, length: usize) {
-        if self.has_live_media(now) {
-            let duration = Duration::from_secs_f64((length + SEGMENT_OVERHEAD) as f64 / self.get_rate());
-            self.release_time = self.release_time.max(now - SEGMENT_DURATION) + duration;
-        }
+    pub fn record_paced_segment(&mut self, now: Instant, length: usize) {
+        let duration = Duration::from_secs_f64((length + SEGMENT_OVERHEAD) as f64 / self.get_rate());
+        self.release_time = self.release_time.max(now - SEGMENT_DURATION) + duration;
     }
 }

@@ -2,6 +2,7 @@
 
 mod answers;
 pub mod line;
+mod zeroization;
 
 use std::collections::HashSet;
 
