@@ -7,6 +7,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod anchor;
+mod audio_packet;
 pub mod audit;
 mod broadcast;
 mod call;

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use zeroize::Zeroizing;
 
 use crate::anchor::Anchor;
+use crate::audio_packet::AudioPacket;
 use crate::audit::Auditor;
 use crate::epoch::{Epoch, split_key_id};
 use crate::frame::{Frame, Position, ReceivedFrame};
@@ -48,8 +49,9 @@ pub struct FrameOpener {
     pub echo_origin: Option<Instant>,
     /// The greatest timestamp of an authentic frame, even a stale one.
     pub newest_timestamp_ms: Option<u64>,
-    /// That of the last accepted frame.
+    /// Those of the last accepted frame.
     pub trailer: Trailer,
+    pub age: Duration,
     /// An earlier run may have accepted the frames with a lower timestamp.
     pub first_timestamp_ms: u64,
     /// The end of a suspension, until the sender's timestamp of that instant is bounded. No frame is accepted meanwhile.
@@ -75,6 +77,7 @@ impl FrameOpener {
             echo_origin: None,
             newest_timestamp_ms: None,
             trailer: Trailer::default(),
+            age: Duration::ZERO,
             first_timestamp_ms: 0,
             resumed_at: None,
             incarnation,
@@ -182,33 +185,12 @@ impl FrameOpener {
         header: FrameHeader,
         ciphertext: &[u8],
     ) -> Result<ReceivedFrame, OpenError> {
-        let Header { key_id, counter } = self.check_order(header, ciphertext)?;
-        let metadata = header.encode_metadata(&self.auditor.scope.stream, self.auditor.scope.incarnation);
-        let plaintext = match &self.active {
-            Some((active_id, key)) if *active_id == key_id => {
-                key.open(&metadata, ciphertext).map_err(|_| OpenError::Unauthentic)?
-            }
-            _ => self.open_in_new_epoch(key_id, &metadata, ciphertext)?,
-        };
+        let (counter, plaintext) = self.decrypt_frame(header, ciphertext)?;
         // The library retains a call's reliable frames, whereas a live frame passes straight to the application.
         let is_retained = self.echo_origin.is_some() && header.track == Track::Data;
         let plaintext = if is_retained { Bytes::from_owner(Zeroizing::new(plaintext)) } else { plaintext.into() };
         let (description, payload, trailer) = decode_plaintext(plaintext).ok_or(OpenError::Malformed)?;
-        self.newest_timestamp_ms = self.newest_timestamp_ms.max(Some(header.timestamp_ms));
-        let was_suspended = self.resumed_at.is_some();
-        if let Some(origin) = self.echo_origin.filter(|_| trailer.echo_offset_ms != 0)
-            && let Some(echoed_ms) = header.timestamp_ms.checked_sub_signed(trailer.echo_offset_ms)
-        {
-            self.record_answer(now, origin + Duration::from_millis(echoed_ms), header.timestamp_ms);
-        }
-        if !self.anchor.check_freshness(now, header.timestamp_ms) || was_suspended {
-            return Err(OpenError::Stale);
-        }
-        self.last_counter = Some(counter);
-        self.trailer = trailer;
-        if header.layer > 0 {
-            self.last_picture = Some((counter, header.layer));
-        }
+        self.accept_frame(now, header, counter, trailer, Duration::ZERO)?;
         Ok(ReceivedFrame {
             is_reliable: false,
             frame: Frame { track: header.track, is_keyframe: header.is_keyframe, payload },
@@ -217,6 +199,75 @@ impl FrameOpener {
             position: Position::new(self.incarnation, counter),
             timestamp_ms: header.timestamp_ms,
         })
+    }
+
+    /// Like `open_frame` in a call, whose audio is sealed in packets. Returns at least one frame.
+    pub fn open_call_frames(
+        &mut self,
+        now: Instant,
+        header: FrameHeader,
+        ciphertext: &[u8],
+    ) -> Result<Vec<ReceivedFrame>, OpenError> {
+        if header.track != Track::Audio {
+            return self.open_frame(now, header, ciphertext).map(|frame| vec![frame]);
+        }
+        let (counter, plaintext) = self.decrypt_frame(header, ciphertext)?;
+        let AudioPacket { frames, trailer, age } =
+            AudioPacket::decode(&plaintext.into()).ok_or(OpenError::Malformed)?;
+        let first_counter =
+            counter.checked_sub(frames.len() as u64 - 1).filter(|first| Some(*first) > self.last_counter);
+        let first_counter = first_counter.ok_or(OpenError::Malformed)?;
+        self.accept_frame(now, header, counter, trailer, age)?;
+        let create_frame = |(counter, (frame, description))| ReceivedFrame {
+            is_reliable: false,
+            frame,
+            description,
+            rendition: 0,
+            position: Position::new(self.incarnation, counter),
+            timestamp_ms: header.timestamp_ms,
+        };
+        Ok((first_counter..=counter).zip(frames).map(create_frame).collect())
+    }
+
+    /// Returns the counter and the plaintext of a frame that is next in order and authentic.
+    fn decrypt_frame(&mut self, header: FrameHeader, ciphertext: &[u8]) -> Result<(u64, Vec<u8>), OpenError> {
+        let Header { key_id, counter } = self.check_order(header, ciphertext)?;
+        let metadata = header.encode_metadata(&self.auditor.scope.stream, self.auditor.scope.incarnation);
+        let plaintext = match &self.active {
+            Some((active_id, key)) if *active_id == key_id => {
+                key.open(&metadata, ciphertext).map_err(|_| OpenError::Unauthentic)?
+            }
+            _ => self.open_in_new_epoch(key_id, &metadata, ciphertext)?,
+        };
+        Ok((counter, plaintext))
+    }
+
+    /// Accepts a decrypted frame if it is fresh. Its contents had waited for `age` when it was sealed.
+    fn accept_frame(
+        &mut self,
+        now: Instant,
+        header: FrameHeader,
+        counter: u64,
+        trailer: Trailer,
+        age: Duration,
+    ) -> Result<(), OpenError> {
+        self.newest_timestamp_ms = self.newest_timestamp_ms.max(Some(header.timestamp_ms));
+        let was_suspended = self.resumed_at.is_some();
+        if let Some(origin) = self.echo_origin.filter(|_| trailer.echo_offset_ms != 0)
+            && let Some(echoed_ms) = header.timestamp_ms.checked_sub_signed(trailer.echo_offset_ms)
+        {
+            self.record_answer(now, origin + Duration::from_millis(echoed_ms), header.timestamp_ms);
+        }
+        let now = now + age;
+        if !self.anchor.check_freshness(now, header.timestamp_ms) || was_suspended {
+            return Err(OpenError::Stale);
+        }
+        self.last_counter = Some(counter);
+        (self.trailer, self.age) = (trailer, age);
+        if header.layer > 0 {
+            self.last_picture = Some((counter, header.layer));
+        }
+        Ok(())
     }
 
     fn open_in_new_epoch(&mut self, key_id: u64, metadata: &[u8], ciphertext: &[u8]) -> Result<Vec<u8>, OpenError> {

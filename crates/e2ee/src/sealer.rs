@@ -4,13 +4,15 @@ use std::ops::Range;
 use std::time::Duration;
 
 use blindrelay_proto::bundle::{
-    FrameHeader, Heartbeat, MAX_BUNDLE_FRAME_COUNT, MAX_FRAME_LENGTH, PendingRenditions, SealedFrame,
+    CALL_INCARNATION_COUNT, FrameHeader, Heartbeat, MAX_BUNDLE_FRAME_COUNT, MAX_FRAME_LENGTH, PendingRenditions,
+    SealedFrame,
 };
-use blindrelay_proto::{Bundle, Identity, Instant};
+use blindrelay_proto::{Bundle, Identity, Instant, Track};
 use blindrelay_sframe::SealingKey;
 use bytes::Bytes;
 use zeroize::Zeroizing;
 
+use crate::audio_packet::OpenAudioPacket;
 use crate::audit::{Auditor, Fingerprint, SealRecord, compute_fingerprint};
 use crate::epoch::Epoch;
 use crate::frame::{Frame, OutgoingFrame, SealError};
@@ -132,15 +134,28 @@ impl FrameSealer {
             return Err(SealError::BundleFull);
         }
         let timestamp_ms = self.get_timestamp_ms(now);
-        let active = self.active.as_mut().filter(|_| now < self.valid_until).ok_or(SealError::Paused)?;
         let layer = frame.get_layer();
         let lower_rendition = self.last_header.filter(|last| continues_picture && (1..layer).contains(&last.layer));
         let picture_offset = lower_rendition.map_or(0, |last| last.picture_offset + 1);
         let header = FrameHeader { track: *track, layer, picture_offset, is_keyframe: *is_keyframe, timestamp_ms };
+        encode_plaintext(frame, self.trailer, &mut self.plaintext);
+        self.seal_plaintext(now, header)
+    }
+
+    /// Seals `packet` into the open bundle, even a full one. Each of its frames takes a counter, and it has the last.
+    pub fn seal_audio_packet(&mut self, now: Instant, packet: &OpenAudioPacket) -> Result<u64, SealError> {
+        if let Some(active) = &mut self.active {
+            active.key.skip_counters(packet.get_frame_count() - 1);
+        }
+        self.plaintext = Zeroizing::new(packet.encode(now, self.trailer));
+        self.seal_plaintext(now, FrameHeader::new(Track::Audio, false, self.get_timestamp_ms(now)))
+    }
+
+    fn seal_plaintext(&mut self, now: Instant, header: FrameHeader) -> Result<u64, SealError> {
+        let active = self.active.as_mut().filter(|_| now < self.valid_until).ok_or(SealError::Paused)?;
         let scope = self.auditor.scope;
         let metadata = header.encode_metadata(&scope.stream, scope.incarnation);
         let start = self.ciphertexts.len();
-        encode_plaintext(frame, self.trailer, &mut self.plaintext);
         let info = active.key.seal(&metadata, &self.plaintext, &mut self.ciphertexts).map_err(|_| SealError::Paused)?;
         active.first_frame_at.get_or_insert(now);
         self.layers.record_frame(now, header.layer, self.ciphertexts.len() - start);
@@ -161,7 +176,26 @@ impl FrameSealer {
     }
 
     pub fn is_bundle_full(&self) -> bool {
-        self.frames.len() >= MAX_BUNDLE_FRAME_COUNT || self.ciphertexts.len() >= FULL_BUNDLE_LENGTH
+        self.is_bundle_full_with(None)
+    }
+
+    /// Returns whether the bundle is full once a plaintext of at most `pending_length` bytes is sealed, if there is one.
+    pub fn is_bundle_full_with(&self, pending_length: Option<usize>) -> bool {
+        self.frames.len() + usize::from(pending_length.is_some()) >= MAX_BUNDLE_FRAME_COUNT
+            || self.ciphertexts.len() + pending_length.unwrap_or(0) >= FULL_BUNDLE_LENGTH
+    }
+
+    /// Encodes the open bundle of a call, and opens the next. Its fields permit the compact encoding.
+    pub fn finish_call_bundle(&mut self) -> Bytes {
+        let timestamp_ms = self.last_header.map_or(0, |header| header.timestamp_ms);
+        self.bundle_count = self.bundle_count.max(timestamp_ms) + 1;
+        let frames =
+            self.frames.drain(..).map(|(header, range)| SealedFrame { header, ciphertext: &self.ciphertexts[range] });
+        let incarnation = self.auditor.scope.incarnation % CALL_INCARNATION_COUNT;
+        let bytes =
+            Bundle { incarnation, sequence: self.bundle_count, frames: frames.collect(), ..Bundle::default() }.encode();
+        self.ciphertexts.clear();
+        bytes.into()
     }
 
     /// Encodes the open bundle, signed by `signer` if there is one, and opens the next.

@@ -80,6 +80,11 @@ impl SealingKey {
         self.cipher = Cipher::new(material);
     }
 
+    /// Leaves the next `count` counters unused.
+    pub fn skip_counters(&mut self, count: u64) {
+        self.next_counter = self.next_counter.and_then(|counter| counter.checked_add(count));
+    }
+
     /// Appends the header, the ciphertext of `plaintext` and the tag to `output`. The tag also covers `metadata`.
     pub fn seal(&mut self, metadata: &[u8], plaintext: &[u8], output: &mut Vec<u8>) -> Result<SealInfo, Error> {
         self.seal_with_encoder(metadata, plaintext, output, Header::encode)

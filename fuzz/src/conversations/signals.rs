@@ -189,7 +189,7 @@ pub fn run_call(mutator: &Mutator) -> bool {
         }
         let sender_index = step as usize % 2;
         if parties[sender_index].seal_frame(now, create_frame(step)).is_ok()
-            && let Some(bundle) = parties[sender_index].finish_bundle()
+            && let Some(bundle) = parties[sender_index].finish_bundle(now.instant)
         {
             for bundle in mutator.edit_message(&bundle) {
                 let _ = parties[1 - sender_index].handle_bundle(now, Bytes::from(bundle));

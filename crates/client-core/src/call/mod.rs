@@ -219,14 +219,17 @@ impl CallNode {
         self.detect_suspension(now.instant);
         self.check_sending()?;
         let track = frame.frame.track;
-        let payload_length = frame.get_content_length();
+        let payload_length = frame.frame.payload.len();
+        // Nothing may depend on the length of an audio payload, which follows the speech.
+        let padded_length = match track {
+            Track::Audio => self.session.get_audio_slot_length(payload_length).max(frame.padded_length),
+            _ => frame.get_content_length(),
+        };
         if track != Track::Video {
-            self.sender.renditions.record_other_frame(now.instant, payload_length);
+            self.sender.renditions.record_other_frame(now.instant, padded_length);
         }
         let counter = self.session.seal_frame(now, frame)?;
-        let sealed_length = self.session.get_last_sealed_length();
-        self.sender.encoder_rate.record_frame(now.instant, sealed_length.saturating_sub(payload_length));
-        self.sender.record_frame(now.instant, track, payload_length, &mut self.session);
+        self.sender.record_frame(now.instant, track, payload_length, padded_length, &mut self.session);
         Ok(counter)
     }
 

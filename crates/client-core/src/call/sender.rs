@@ -48,6 +48,9 @@ pub struct MediaSender {
     pub renditions: RenditionSelector,
     pub encoder_rate: EncoderRate,
     outgoing: Outgoing,
+    /// The payload bytes of the open bundle. Each audio frame counts as the longest so far, so no estimate follows the speech.
+    open_payload_length: usize,
+    max_audio_length: usize,
     /// The media bytes per second that both links carry, once the relay has reported on the other party's.
     path_rate: Option<f64>,
     link: Option<LinkId>,
@@ -75,6 +78,8 @@ impl MediaSender {
             outgoing: Outgoing::new(stream, MIN_BUNDLE_INTERVAL),
             renditions: RenditionSelector::default(),
             encoder_rate: EncoderRate::default(),
+            open_payload_length: 0,
+            max_audio_length: 0,
             path_rate: None,
             link: None,
             base_rtt: Duration::ZERO,
@@ -89,9 +94,20 @@ impl MediaSender {
         }
     }
 
-    /// Notes that `session` has sealed a live frame of `payload_length` bytes.
-    pub fn record_frame(&mut self, now: Instant, track: Track, payload_length: usize, session: &mut CallSession) {
-        self.outgoing.record_frame(track, payload_length);
+    /// Notes that `session` has sealed a live frame of `payload_length` bytes, which was padded to `padded_length`.
+    pub fn record_frame(
+        &mut self,
+        now: Instant,
+        track: Track,
+        payload_length: usize,
+        padded_length: usize,
+        session: &mut CallSession,
+    ) {
+        if track == Track::Audio {
+            self.max_audio_length = self.max_audio_length.max(payload_length);
+        }
+        self.open_payload_length += if track == Track::Audio { self.max_audio_length } else { padded_length };
+        self.outgoing.record_frame(track, padded_length);
         self.outgoing.fanout.set_adaptive_source(false);
         if track == Track::Video {
             self.next_keep_alive.get_or_insert(now + KEEP_ALIVE_INTERVAL / 2);
@@ -105,7 +121,7 @@ impl MediaSender {
     /// Notes that `session` has sealed a segment of reliable frames with `length` bytes.
     pub fn record_segment(&mut self, now: Instant, length: usize, session: &mut CallSession) {
         self.renditions.record_other_frame(now, length);
-        self.encoder_rate.record_frame(now, session.get_last_sealed_length().saturating_sub(length));
+        self.open_payload_length += length;
         self.outgoing.record_frame(Track::Data, length);
         self.outgoing.fanout.set_adaptive_source(!session.has_live_media(now));
         if session.is_bundle_full() || self.outgoing.get_open_length() >= MIN_SEGMENT_BUNDLE_LENGTH {
@@ -116,8 +132,12 @@ impl MediaSender {
     /// Queues the open bundle, if it has frames.
     pub fn finish_bundle(&mut self, now: Instant, session: &mut CallSession) {
         if self.outgoing.get_bundle_time().is_some() {
-            match session.finish_bundle() {
-                Some(bundle) => self.outgoing.append_bundle(now, bundle),
+            let payload_length = std::mem::take(&mut self.open_payload_length);
+            match session.finish_bundle(now) {
+                Some(bundle) => {
+                    self.encoder_rate.record_frame(now, bundle.len().saturating_sub(payload_length));
+                    self.outgoing.append_bundle(now, bundle);
+                }
                 None => self.outgoing.discard_open_bundle(),
             }
         }

@@ -28,6 +28,8 @@ pub struct Host<N> {
     pub blocked_sources: Vec<SocketAddr>,
     /// The addresses to which the host has sent.
     pub destinations: BTreeSet<SocketAddr>,
+    /// When a datagram of how many bytes has left the host, after the loss of its link.
+    pub sent_lengths: Vec<(blindrelay_proto::Instant, usize)>,
     pub address: SocketAddr,
     /// Limits the datagrams that the host sends.
     pub shaper: Option<Shaper>,
@@ -102,6 +104,7 @@ impl<N: Node> Host<N> {
             is_partitioned: false,
             blocked_sources: Vec::new(),
             destinations: BTreeSet::new(),
+            sent_lengths: Vec::new(),
             address,
             shaper: None,
             inbound_shaper: None,
@@ -129,6 +132,7 @@ impl<N: Node> Host<N> {
         for transmit in outbox.iter().filter(|_| !self.is_partitioned) {
             let (source, destination) = (self.address, transmit.destination);
             self.destinations.insert(destination);
+            self.sent_lengths.extend(transmit.datagrams().map(|bytes| (now.instant, bytes.len())));
             departures.extend(transmit.datagrams().map(|bytes| Datagram {
                 source,
                 destination,

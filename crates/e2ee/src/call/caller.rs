@@ -169,15 +169,14 @@ impl Caller {
 
     /// Takes an authentic frame of the pending session as the listener's acceptance, which it may overtake.
     pub fn handle_bundle(&mut self, now: Instant, bundle: &Bundle<'_>, slot: &mut CallSlot, context: &mut Context) {
-        let Some(session) = self.pending.as_mut().filter(|session| session.get_incarnation() == bundle.incarnation)
-        else {
+        let Some(session) = self.pending.as_mut().filter(|session| session.is_source_of(bundle)) else {
             return;
         };
         let Some((header, ciphertext)) = bundle.frames().next() else { return };
         session.apply_suspension(now, context);
-        if let Ok(frame) = session.opener.open_frame(now, header, ciphertext) {
+        if let Ok(frames) = session.opener.open_call_frames(now, header, ciphertext) {
             self.adopt_pending(now, Answer::Accepted, slot, context);
-            slot.release_frame(now, frame, ciphertext, context);
+            slot.release_frames(now, frames, ciphertext, context);
         }
     }
 

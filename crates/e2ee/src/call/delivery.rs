@@ -4,8 +4,8 @@ use blindrelay_proto::Instant;
 
 use super::CallEvent;
 use super::held_frames::LiveFrame;
-use super::ledger::get_frame_checksum;
 use super::session::{Context, Session};
+use super::signal::Checksum;
 use super::transfer::TransferReceiver;
 use crate::frame::ReceivedFrame;
 use crate::opener::OpenError;
@@ -19,8 +19,8 @@ pub struct FrameDelivery<'a> {
 }
 
 impl FrameDelivery<'_> {
-    /// Takes the `frame` that the session's opener has just accepted.
-    pub fn handle_frame(&mut self, frame: ReceivedFrame, ciphertext: &[u8]) {
+    /// Takes a `frame` that the session's opener has just accepted.
+    pub fn handle_frame(&mut self, frame: ReceivedFrame, checksum: Checksum) {
         if let segment_count @ 1.. = self.session.record_received_frame(self.now, &frame) {
             self.receiver.schedule_receipt(self.now);
             self.context.output.push_event(CallEvent::SegmentsLost { segment_count });
@@ -30,7 +30,7 @@ impl FrameDelivery<'_> {
             return self.handle_segment(&frame);
         }
         let index = frame.position.counter.saturating_sub(segment_count);
-        let live = LiveFrame { frame, index, checksum: get_frame_checksum(ciphertext), reliable_count };
+        let live = LiveFrame { frame, index, checksum, age: self.session.opener.age, reliable_count };
         if reliable_count <= self.receiver.reliable_count {
             // The earlier frames wait for nothing either. What they still lack, the sender has given up.
             self.release_frames(u64::MAX);
@@ -60,7 +60,10 @@ impl FrameDelivery<'_> {
     fn release_frames(&mut self, reliable_count: u64) {
         loop {
             let Session { held_frames, opener, .. } = &mut *self.session;
-            if held_frames.pop_frame(|live| !opener.anchor.is_fresh(self.now, live.frame.timestamp_ms)).is_some() {
+            if held_frames
+                .pop_frame(|live| !opener.anchor.is_fresh(self.now + live.age, live.frame.timestamp_ms))
+                .is_some()
+            {
                 self.context.output.counters.increment(OpenError::Stale);
             } else if let Some(live) = held_frames.pop_frame(|live| live.reliable_count <= reliable_count) {
                 self.output_frame(live);

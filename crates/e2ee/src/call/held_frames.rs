@@ -1,6 +1,7 @@
 //! Live frames that wait for earlier frames of the default transfer, which keeps the sender's order across both (P4).
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use super::signal::Checksum;
 use crate::frame::{Position, ReceivedFrame};
@@ -15,6 +16,8 @@ pub struct LiveFrame {
     /// Counts the live frames of the session.
     pub index: u64,
     pub checksum: Checksum,
+    /// How long it had waited when it was sealed.
+    pub age: Duration,
     /// As in its trailer.
     pub reliable_count: u64,
 }

@@ -47,12 +47,16 @@ impl Ledger {
         Self { incarnation, ..Self::default() }
     }
 
-    pub fn record_sent_frame(&mut self, checksum: Checksum) {
+    /// Adds the `checksum` of a seal to that of the newest frame. The other frames of an audio packet have none.
+    pub fn record_seal(&mut self, checksum: Checksum) {
+        self.sent_checksum = combine_checksums(self.sent_checksum, checksum);
+    }
+
+    pub fn record_sent_frame(&mut self) {
         if self.earlier_checksums.len() == MAX_CHECKSUM_COUNT {
             self.earlier_checksums.pop_front();
         }
         self.earlier_checksums.push_back(self.sent_checksum);
-        self.sent_checksum = combine_checksums(self.sent_checksum, checksum);
         self.sent_count += 1;
     }
 

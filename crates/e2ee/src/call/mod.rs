@@ -24,7 +24,7 @@ use zeroize::Zeroizing;
 use self::caller::Caller;
 use self::listener::Listener;
 use self::padding::AudioPadding;
-use self::session::Context;
+use self::session::{Context, Session};
 pub use self::session::{KEEP_ALIVE_INTERVAL, SafetyCode};
 use self::signal::{Answer, Body, CallSignal};
 pub use self::signal::{CallEnd, PathProposal};
@@ -361,20 +361,20 @@ impl CallSession {
         result.inspect_err(|error| self.context.output.counters.increment(*error))
     }
 
-    /// Returns the ciphertext length of the frame that [`seal_frame`](Self::seal_frame) has just sealed.
-    pub fn get_last_sealed_length(&self) -> usize {
-        self.slot.get_session().map_or(0, |session| session.sealer.get_last_ciphertext().len())
+    /// Returns the length to which a live audio frame with `payload_length` bytes is padded.
+    pub fn get_audio_slot_length(&self, payload_length: usize) -> usize {
+        self.slot.get_audio_slot_length(payload_length)
     }
 
     /// Returns whether the bundle must be finished before the next frame.
     pub fn is_bundle_full(&self) -> bool {
-        self.slot.get_session().is_some_and(|session| session.sealer.is_bundle_full())
+        self.slot.get_session().is_some_and(Session::is_bundle_full)
     }
 
     /// Returns the open bundle, which is unsigned, or `None` without a call. Its incarnation number is random for each
     /// session.
-    pub fn finish_bundle(&mut self) -> Option<Bytes> {
-        self.slot.get_session_mut().map(|session| session.sealer.finish_bundle(None, None))
+    pub fn finish_bundle(&mut self, now: Instant) -> Option<Bytes> {
+        self.slot.get_session_mut().map(|session| session.finish_bundle(now))
     }
 
     /// Releases the bundle's authentic frames.

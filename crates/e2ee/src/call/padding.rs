@@ -31,14 +31,28 @@ impl AudioPadding {
         Self { payload_length: payload_length.clamp(1, MAX_FRAME_LENGTH), parameter_length: 0 }
     }
 
+    pub fn get_slot_length(mut self, length: usize) -> usize {
+        while self.payload_length < length.min(MAX_FRAME_LENGTH) {
+            self.payload_length *= 2;
+        }
+        self.payload_length.min(MAX_FRAME_LENGTH)
+    }
+
+    /// Sets the `padded_length` of an audio frame to that of its slot in a packet.
+    pub fn pad_live_frame(&mut self, frame: &mut OutgoingFrame) {
+        if frame.frame.track == Track::Audio {
+            self.payload_length = self.get_slot_length(frame.frame.payload.len());
+            frame.padded_length = frame.padded_length.max(self.payload_length);
+        }
+    }
+
+    /// Sets the `padded_length` of a reliable audio frame, which includes its description.
     pub fn pad_frame(&mut self, frame: &mut OutgoingFrame) {
         let length = frame.frame.payload.len();
         if frame.frame.track != Track::Audio || length > MAX_FRAME_LENGTH {
             return;
         }
-        while self.payload_length < length {
-            self.payload_length *= 2;
-        }
+        self.payload_length = self.get_slot_length(length);
         self.parameter_length = self.parameter_length.max(frame.description.codec_parameters.len());
         let time_length = frame.description.presentation_time_us.map_or(0, |_| MAX_TIME_LENGTH);
         // Shorter length prefixes leave the trailer's room within `FRAMING_LENGTH`.

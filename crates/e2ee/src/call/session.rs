@@ -4,11 +4,14 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
+use blindrelay_proto::bundle::CALL_INCARNATION_COUNT;
 use blindrelay_proto::id::{hash_parts, truncate};
 use blindrelay_proto::identity::derive_secret;
 use blindrelay_proto::noise::{ExchangeSecret, SessionSecrets};
 use blindrelay_proto::time::find_earliest;
-use blindrelay_proto::{Entropy, ExchangeKey, Incarnation, Instant, InviteId, Route, StreamId, Track, VerifyingKey};
+use blindrelay_proto::{
+    Bundle, Entropy, ExchangeKey, Incarnation, Instant, InviteId, Route, StreamId, Track, VerifyingKey,
+};
 use bytes::Bytes;
 use zeroize::Zeroizing;
 
@@ -18,6 +21,7 @@ use super::signal::{Answer, Body, CallEnd, CallSignal, EndStage, Message};
 use super::stall_check::ReceiveHistory;
 use super::{CallEvent, OutputCheck};
 use crate::anchor::Anchor;
+use crate::audio_packet::OpenAudioPacket;
 use crate::audit::{Auditor, KeyLog, Scope, SecretName};
 use crate::channel::SignalChannel;
 use crate::epoch::Epoch;
@@ -99,6 +103,7 @@ pub struct Session {
     /// The successor of the last accepted counter, and how many of the lower ones belong to segments.
     pub next_peer_counter: u64,
     peer_segment_count: u64,
+    audio_packet: Option<OpenAudioPacket>,
     /// How many segments this side has sealed.
     segment_count: u64,
     /// Whether `advance` has found the session lapsed, which stops its timers.
@@ -153,6 +158,7 @@ impl Session {
             held_frames: HeldFrames::default(),
             next_peer_counter: 0,
             peer_segment_count: 0,
+            audio_packet: None,
             segment_count: 0,
             has_lapsed: false,
             channel: SignalChannel::new(secrets),
@@ -211,9 +217,14 @@ impl Session {
         matches!(self.renewal, Renewal::Caller { .. })
     }
 
-    /// Returns the incarnation number of the bundles of both directions.
+    /// Returns the incarnation number of both directions.
     pub fn get_incarnation(&self) -> u64 {
         self.opener.auditor.scope.incarnation
+    }
+
+    /// Returns whether the unauthenticated header of `bundle` names this session.
+    pub fn is_source_of(&self, bundle: &Bundle<'_>) -> bool {
+        bundle.incarnation == self.get_incarnation() % CALL_INCARNATION_COUNT
     }
 
     /// Returns whether no key of this session may be used. That is final, since only a use postpones it.
@@ -226,11 +237,54 @@ impl Session {
         !self.is_lapsed(now) && (self.is_caller() || self.answer == Answer::Accepted)
     }
 
-    /// Seals a live frame, whose trailer states `reliable_count`.
-    pub fn seal_frame(&mut self, now: Instant, frame: &OutgoingFrame, reliable_count: u64) -> Result<u64, SealError> {
-        let counter = self.seal_with_trailer(now, frame, false, reliable_count)?;
-        self.ledger.record_sent_frame(get_frame_checksum(self.sealer.get_last_ciphertext()));
+    /// Seals a live frame, whose trailer states `reliable_count`. Audio gets its counter at once, and waits in a packet.
+    pub fn seal_frame(&mut self, now: Instant, frame: OutgoingFrame, reliable_count: u64) -> Result<u64, SealError> {
+        let counter = self.count_sealed_frames();
+        if frame.frame.track == Track::Audio {
+            self.queue_audio(now, frame, reliable_count)?;
+            self.ledger.record_sent_frame();
+        } else {
+            self.seal_with_trailer(now, &frame, false, reliable_count)?;
+            self.ledger.record_sent_frame();
+            self.ledger.record_seal(get_frame_checksum(self.sealer.get_last_ciphertext()));
+        }
         Ok(counter)
+    }
+
+    fn queue_audio(&mut self, now: Instant, frame: OutgoingFrame, reliable_count: u64) -> Result<(), SealError> {
+        frame.check_limits()?;
+        if self.is_lapsed(now) {
+            return Err(SealError::Paused);
+        }
+        if self.is_bundle_full() {
+            return Err(SealError::BundleFull);
+        }
+        self.last_sent = now;
+        if let Some(packet) = self.audio_packet.as_mut().filter(|packet| packet.can_append(&frame, reliable_count)) {
+            packet.append_frame(frame);
+        } else {
+            self.seal_audio(now);
+            self.audio_packet = Some(OpenAudioPacket::new(now, frame, reliable_count));
+        }
+        Ok(())
+    }
+
+    /// Seals the open audio packet. If the session has lapsed, its frames stay unconfirmed.
+    fn seal_audio(&mut self, now: Instant) {
+        let Some(packet) = self.audio_packet.take().filter(|_| !self.is_lapsed(now)) else { return };
+        self.prepare_seal(now, false, packet.reliable_count);
+        if self.sealer.seal_audio_packet(now, &packet).is_ok() {
+            self.ledger.record_seal(get_frame_checksum(self.sealer.get_last_ciphertext()));
+        }
+    }
+
+    pub fn is_bundle_full(&self) -> bool {
+        self.sealer.is_bundle_full_with(self.audio_packet.as_ref().map(OpenAudioPacket::get_length))
+    }
+
+    pub fn finish_bundle(&mut self, now: Instant) -> Bytes {
+        self.seal_audio(now);
+        self.sealer.finish_call_bundle()
     }
 
     pub fn seal_segment(&mut self, now: Instant, payload: Bytes) -> Result<u64, SealError> {
@@ -247,6 +301,15 @@ impl Session {
         if self.is_lapsed(now) {
             return Err(SealError::Paused);
         }
+        self.seal_audio(now);
+        self.prepare_seal(now, is_segment, reliable_count);
+        let counter = self.sealer.seal_frame(now, frame)?;
+        (self.segment_count, self.last_sent) = (self.sealer.trailer.segment_count, now);
+        Ok(counter)
+    }
+
+    /// Sets the key and the trailer of the next seal.
+    fn prepare_seal(&mut self, now: Instant, is_segment: bool, reliable_count: u64) {
         self.sealer.ratchet_if_due(now);
         let timestamp_ms = self.sealer.get_timestamp_ms(now);
         let offset_ms = self.opener.newest_timestamp_ms.and_then(|peer_ms| timestamp_ms.checked_signed_diff(peer_ms));
@@ -254,9 +317,6 @@ impl Session {
         let echo_offset_ms = offset_ms.map_or(0, |offset_ms| if offset_ms == 0 { 1 } else { offset_ms });
         let segment_count = self.segment_count + u64::from(is_segment);
         self.sealer.trailer = Trailer { echo_offset_ms, segment_count, is_segment, reliable_count };
-        let counter = self.sealer.seal_frame(now, frame)?;
-        (self.segment_count, self.last_sent) = (segment_count, now);
-        Ok(counter)
     }
 
     pub fn record_stall(&mut self, now: Instant) {

@@ -9,10 +9,10 @@ use blindrelay_proto::{Bundle, Instant, InviteId, Route};
 use super::CallEvent;
 use super::delivery::FrameDelivery;
 use super::handshake::CallerToken;
-use super::ledger::LedgerHistory;
+use super::ledger::{LedgerHistory, get_frame_checksum};
 use super::padding::AudioPadding;
 use super::session::{Context, RETRY_INTERVAL, Session};
-use super::signal::{Answer, Body, CallEnd, EndStage, Message, PathProposal, SessionSummary, TransferStatus};
+use super::signal::{Answer, Body, CallEnd, Checksum, EndStage, Message, PathProposal, SessionSummary, TransferStatus};
 use super::transfer::{TransferEndpoint, TransferId};
 use crate::frame::{BundleError, OutgoingFrame, ReceivedFrame, SealError};
 use crate::opener::OpenError;
@@ -75,11 +75,16 @@ impl CallSlot {
     pub fn seal_frame(&mut self, now: Instant, mut frame: OutgoingFrame) -> Result<u64, SealError> {
         let call = self.call.as_mut().ok_or(SealError::Paused)?;
         let mut padding = call.padding;
-        padding.pad_frame(&mut frame);
-        let counter = call.session.seal_frame(now, &frame, self.transfers.sender.get_reliable_count())?;
+        padding.pad_live_frame(&mut frame);
+        let counter = call.session.seal_frame(now, frame, self.transfers.sender.get_reliable_count())?;
         call.padding = padding;
         self.transfers.sender.window.record_live_frame(now);
         Ok(counter)
+    }
+
+    /// Returns the length of the slot of an audio frame with `payload_length` bytes.
+    pub fn get_audio_slot_length(&self, payload_length: usize) -> usize {
+        self.call.as_ref().map_or(self.initial_padding, |call| call.padding).get_slot_length(payload_length)
     }
 
     /// Pads `frame` and queues it in `transfer`.
@@ -308,10 +313,10 @@ impl CallSlot {
         let mut result = Ok(());
         for (header, ciphertext) in bundle.frames() {
             let session = (self.get_session_mut())
-                .filter(|session| session.get_incarnation() == bundle.incarnation && session.can_receive_frames(now))
+                .filter(|session| session.is_source_of(bundle) && session.can_receive_frames(now))
                 .ok_or(BundleError::UnknownIncarnation)?;
-            match session.opener.open_frame(now, header, ciphertext) {
-                Ok(frame) => self.release_frame(now, frame, ciphertext, context),
+            match session.opener.open_call_frames(now, header, ciphertext) {
+                Ok(frames) => self.release_frames(now, frames, ciphertext, context),
                 Err(error) => {
                     context.output.counters.increment(error);
                     match error {
@@ -329,14 +334,24 @@ impl CallSlot {
         result
     }
 
-    /// Reports an accepted `frame` of the current call, and the gap before it.
-    pub fn release_frame(&mut self, now: Instant, mut frame: ReceivedFrame, ciphertext: &[u8], context: &mut Context) {
+    /// Reports the `frames` of the current call that were accepted from `ciphertext`, and the gap before them.
+    pub fn release_frames(
+        &mut self,
+        now: Instant,
+        frames: Vec<ReceivedFrame>,
+        ciphertext: &[u8],
+        context: &mut Context,
+    ) {
         // A listener seals frames only after it has accepted the call.
         self.accept_call(context);
-        frame.position.incarnation.number = self.session_count;
-        if let Some(Call { session, .. }) = &mut self.call {
-            FrameDelivery { now, session, receiver: &mut self.transfers.receiver, context }
-                .handle_frame(frame, ciphertext);
+        let Some(Call { session, .. }) = &mut self.call else { return };
+        let mut delivery = FrameDelivery { now, session, receiver: &mut self.transfers.receiver, context };
+        for (later_count, mut frame) in (0..frames.len()).rev().zip(frames) {
+            frame.position.incarnation.number = self.session_count;
+            delivery.handle_frame(
+                frame,
+                if later_count == 0 { get_frame_checksum(ciphertext) } else { Checksum::default() },
+            );
         }
     }
 

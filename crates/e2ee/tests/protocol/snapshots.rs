@@ -48,7 +48,7 @@ fn copies_of_a_listener_or_caller_share_no_frame_keystream() {
             let now = get_now(line.time_ms);
             let session = &mut line.parties[party_index].session;
             session.seal_frame(now, create_frame(fill_byte)).unwrap();
-            get_last_ciphertext(&session.finish_bundle().unwrap())
+            get_last_ciphertext(&session.finish_bundle(now.instant).unwrap())
         }));
     }
 }

@@ -24,6 +24,11 @@ pub const MAX_BUNDLE_LENGTH: usize = 2 * MAX_FRAME_LENGTH;
 /// The most frames in one bundle.
 pub const MAX_BUNDLE_FRAME_COUNT: usize = 256;
 
+/// A call's bundles state their incarnation number modulo this.
+pub const CALL_INCARNATION_COUNT: u64 = 128;
+
+/// The compact encoding starts with the incarnation number as a varint of two bytes, which no other encoding does.
+const COMPACT_FLAG: u8 = 0x80;
 /// Enough for the encoding of a usual frame header, and of everything before the frames.
 const FRAME_OVERHEAD: usize = 10;
 const HEADER_CAPACITY: usize = 512;
@@ -50,7 +55,8 @@ pub struct Heartbeat {
 pub struct Bundle<'a> {
     /// The number of the sender's incarnation.
     pub incarnation: u64,
-    /// Counts the incarnation's bundles from 1. A merged bundle has the number of its newest part.
+    /// Counts the incarnation's bundles from 1. A merged bundle has the number of its newest part. In a call it only
+    /// increases, and is usually the successor of the last frame's timestamp.
     pub sequence: u64,
     /// How many earlier bundles were merged into this one. No signature covers it.
     pub merged_count: u32,
@@ -72,6 +78,12 @@ pub struct Bundle<'a> {
 impl<'a> Bundle<'a> {
     /// Decodes `bytes` within the size limits. Nothing is authenticated yet.
     pub fn decode(bytes: &'a [u8]) -> Result<Self, DecodeError> {
+        if let [first @ COMPACT_FLAG..=u8::MAX, 0, remainder @ ..] = bytes
+            && bytes.len() <= MAX_BUNDLE_LENGTH
+        {
+            let (timestamp_ms, ciphertext) = codec::decode_prefix(remainder)?;
+            return Ok(Self::create_compact(first - COMPACT_FLAG, timestamp_ms, ciphertext));
+        }
         let (fields, remainder) = codec::decode_prefix(bytes)?;
         let (incarnation, sequence, merged_count, generation, heartbeat, extensions) = fields;
         let (signature, remainder) = decode_signature(remainder)?;
@@ -83,8 +95,22 @@ impl<'a> Bundle<'a> {
         Ok(Self { incarnation, sequence, merged_count, generation, heartbeat, extensions, signature, layers, frames })
     }
 
+    /// Returns the usual bundle of a call's audio, whose encoding has only these three fields.
+    fn create_compact(incarnation: u8, timestamp_ms: u64, ciphertext: &'a [u8]) -> Self {
+        let frames = vec![SealedFrame { header: FrameHeader::new(Track::Audio, false, timestamp_ms), ciphertext }];
+        Self { incarnation: incarnation.into(), sequence: timestamp_ms.saturating_add(1), frames, ..Self::default() }
+    }
+
     /// Encodes the bundle.
     pub fn encode(&self) -> Vec<u8> {
+        let incarnation = (self.incarnation % CALL_INCARNATION_COUNT) as u8;
+        if let (None, &[SealedFrame { header, ciphertext }]) = (self.signature, &self.frames[..])
+            && *self == Self::create_compact(incarnation, header.timestamp_ms, ciphertext)
+        {
+            let mut bytes = codec::encode(&([incarnation | COMPACT_FLAG, 0], header.timestamp_ms));
+            bytes.extend_from_slice(ciphertext);
+            return bytes;
+        }
         let frames_length: usize = self.frames.iter().map(|frame| frame.ciphertext.len() + FRAME_OVERHEAD).sum();
         codec::encode_with_capacity(self, frames_length + HEADER_CAPACITY)
     }

@@ -188,7 +188,7 @@ impl Line {
         }
         if self.sends_media && party.session.seal_frame(now, create_frame(Track::Audio, false, self.time_ms)).is_ok() {
             let destination = if source == LISTENER { self.confirmed_caller } else { LISTENER };
-            outgoing.push((destination, true, party.session.finish_bundle().unwrap()));
+            outgoing.push((destination, true, party.session.finish_bundle(now.instant).unwrap()));
         }
         for (destination, is_bundle, bytes) in outgoing {
             let packet = Packet { arrival_ms: self.time_ms + DELAY_MS, source, destination, is_bundle, bytes };

@@ -271,7 +271,7 @@ fn audio_frames_of_a_variable_rate_have_one_size_that_only_grows() {
     let mut measure_ciphertext = |track, payload_length| {
         let frame = Frame { track, is_keyframe: false, payload: vec![1; payload_length].into() };
         line.parties[1].session.seal_frame(now, &frame).unwrap();
-        let bundle = line.parties[1].session.finish_bundle().unwrap();
+        let bundle = line.parties[1].session.finish_bundle(now.instant).unwrap();
         line.parties[LISTENER].session.handle_bundle(now, bundle.clone()).unwrap();
         let event = std::iter::from_fn(|| line.parties[LISTENER].session.poll_event()).last();
         assert!(matches!(event, Some(CallEvent::Frame(received)) if received.frame == frame));
@@ -303,7 +303,7 @@ fn seal_audio(line: &mut Line, payload_length: usize, parameter_length: usize) -
     frame.description.codec_parameters = vec![0; parameter_length].into();
     let session = &mut line.parties[LISTENER].session;
     session.seal_frame(get_now(line.time_ms), frame)?;
-    Ok(session.finish_bundle().unwrap().len())
+    Ok(session.finish_bundle(get_now(line.time_ms).instant).unwrap().len())
 }
 
 #[test]

@@ -47,7 +47,7 @@ fn received_frames_of_a_transfer_are_zeroized() {
     line.parties[1].session.queue_frame(get_now(line.time_ms), TransferId(1), frame.into(), false).unwrap();
     while !line.parties[LISTENER].events.iter().any(|event| matches!(event, CallEvent::ReliableFrame { .. })) {
         if line.parties[1].session.seal_segment(get_now(line.time_ms)).is_some() {
-            let bytes = line.parties[1].session.finish_bundle().unwrap();
+            let bytes = line.parties[1].session.finish_bundle(get_now(line.time_ms).instant).unwrap();
             line.deliver(&Packet { arrival_ms: 0, source: 1, destination: LISTENER, is_bundle: true, bytes }).unwrap();
         }
         line.run(STEP_MS);
