@@ -200,11 +200,7 @@ impl FrameSealer {
 
     /// Encodes the open bundle, signed by `signer` if there is one, and opens the next.
     /// The bundle carries `heartbeat` if it has no frames, or if that reports an admission delay or a silent distributor.
-    pub fn finish_bundle(&mut self, signer: Option<&Identity>, heartbeat: Option<Heartbeat>) -> Bytes {
-        self.finish_partial_bundle(signer, heartbeat, &[])
-    }
-
-    /// Like `finish_bundle`, for a bundle whose last picture continues with the video among `pending_frames`.
+    /// Its last picture continues with the video among `pending_frames`.
     pub fn finish_partial_bundle(
         &mut self,
         signer: Option<&Identity>,

@@ -91,7 +91,6 @@ fn file_waits_for_the_narrow_link_of_the_other_party() {
 }
 
 #[test]
-#[should_panic(expected = "frames are pending")]
 fn file_loses_no_frame_on_a_distant_link_with_a_short_queue() {
     for seed in 0..4 {
         let network = connect_source(LinkProfile { queue_ms: 60.0, ..create_link(100.0, 600.0) }, None, seed);

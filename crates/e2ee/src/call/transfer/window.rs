@@ -131,7 +131,9 @@ impl SendWindow {
 
     /// Returns the length that a waiting segment may have, if it may now follow the `flight_length` bytes in flight.
     pub fn request_segment(&mut self, now: Instant, flight_length: usize, is_paced: bool) -> Option<usize> {
-        let mut length = Some(self.get_length(now)).filter(|length| flight_length < *length)? / SEGMENT_COUNT;
+        // A first flight that overflows a short queue would take the live frames behind it along.
+        let reduction = if self.has_live_media(now) { MIN_WINDOW_LENGTH / 2 } else { 0 };
+        let mut length = Some(self.get_length(now) - reduction).filter(|length| flight_length < *length)? / SEGMENT_COUNT;
         if is_paced {
             if now < self.release_time {
                 self.is_rate_limited = true;
