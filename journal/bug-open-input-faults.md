@@ -1,9 +1,5 @@
 # Faults that declared input, reliable call data and wire version 4 left open
 
-**Order.** In 31 of 32 live calls that mixed data with audio or video, without any fault, data frames changed their order relative to the
-live ones. Each kind stayed ordered and unaltered. The likely cause is that data waits in the reliable transfer's own queue. P4 promises the
-sender's order, so this is a regression. Next: seal a data frame at once when the window allows, and let only a repeated one be overtaken.
-
 **Test data.** The first fix made `publish` without `--input` a standby until it went live. A standby is meant to replace a publisher that is paused or has no relay,
 so test data still did, and `--video-kbps` bypassed the rule. Now each probe says whether its publisher sends test data, and the roster reports whether it hears
 one that does not. Test data replaces test data at once, as in 0.3.0. A publisher that the roster does not hear cannot be told from one that has ended, so that case has no fix.

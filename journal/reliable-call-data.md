@@ -28,3 +28,19 @@ At 100 kbit/s with 600 ms and that queue, a file gets 28 kbit/s. Audio loses 51%
 5.9 to 6.4 s became 3.8 to 4.0 s in frames of 1,000 bytes, and 4.8 s became 1.8 to 2.1 s in frames of 64,000.
 
 **A mistake.** The first version dropped its pending frames at every new handshake. That is now a planted defect of the testbed.
+
+## The order of data and live frames
+
+Data waited in the transfer's queue while live frames were sealed at once, so 31 of 32 mixed calls changed the sender's order without any fault.
+The checker missed it, because it judged each kind alone.
+
+| Option | Why not |
+| --- | --- |
+| Promise the order for each kind only | P4 says the sender's order |
+| Seal data at once, and let only a resealed frame come later | Every outage still breaks the order, and so does a frame that exceeds the window |
+| Drop data that is overtaken | Data is then not reliable |
+| A live frame states which data precedes it, and the receiver holds it | Chosen. It costs no byte while no data is under way |
+
+So the default transfer delays audio by its own transmission, and the pacer above now applies only to the other transfers, which are sequences
+of their own. A source that can wait is held to a flight of 500 bytes plus 150 ms. A live source is not, because its audio would wait in a pipe
+and be sealed as fresh. With the usual first window of 6,000 bytes, such a burst overflowed a shaper of 152 kbit/s and cost 24 audio frames; with 3,000 it costs none.

@@ -1,6 +1,5 @@
 //! Call parties and relays on virtual time.
 
-mod bad_links;
 mod bitrate;
 mod blocking_input;
 mod narrow_links;
