@@ -133,7 +133,8 @@ impl SendWindow {
     pub fn request_segment(&mut self, now: Instant, flight_length: usize, is_paced: bool) -> Option<usize> {
         // A first flight that overflows a short queue would take the live frames behind it along.
         let reduction = if self.has_live_media(now) { MIN_WINDOW_LENGTH / 2 } else { 0 };
-        let mut length = Some(self.get_length(now) - reduction).filter(|length| flight_length < *length)? / SEGMENT_COUNT;
+        let mut length =
+            Some(self.get_length(now) - reduction).filter(|length| flight_length < *length)? / SEGMENT_COUNT;
         if is_paced {
             if now < self.release_time {
                 self.is_rate_limited = true;
