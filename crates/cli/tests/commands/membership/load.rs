@@ -31,6 +31,8 @@ struct Delivery {
     is_active_afterwards: bool,
     start_time: Instant,
     end_time: Instant,
+    /// For a lapse, what a request right before it returned.
+    earlier_link: Option<String>,
     /// What a request right after it returned, and when.
     link: Option<(String, Instant)>,
 }
@@ -72,13 +74,15 @@ fn post_until_answered(ports: [u16; 2], first_index: usize, operation: &str, req
 
 fn deliver_event(ports: [u16; 2], index: usize, event: Event) -> Delivery {
     let (email, status) = (format!("m{}@example.org", event.member), if event.is_active { "active" } else { "lapsed" });
+    let get_link = || extract_link(post_until_answered(ports, index + 1, "link", &json!({ "email": email }))).ok();
+    let earlier_link = (!event.is_active).then(get_link).flatten();
     let start_time = Instant::now();
     let request = json!({ "email": email, "status": status, "event_time": event.time });
     let is_active_afterwards =
         post_until_answered(ports, index, "status", &request)["status"].as_str().unwrap() == "active";
     let end_time = Instant::now();
-    let link = extract_link(post_until_answered(ports, index + 1, "link", &json!({ "email": email }))).ok();
-    Delivery { event, is_active_afterwards, start_time, end_time, link: link.map(|link| (link, Instant::now())) }
+    let link = get_link().map(|link| (link, Instant::now()));
+    Delivery { event, is_active_afterwards, start_time, end_time, earlier_link, link }
 }
 
 /// Returns each link whose fate the record of one member determines, and whether it must play.
@@ -95,6 +99,8 @@ fn list_expectations(deliveries: &[Delivery]) -> Vec<(&str, bool)> {
         let lapses = || deliveries.iter().filter(|other| !other.event.is_active);
         let is_final = newest.is_active && lapses().all(|lapse| lapse.event.time < delivery.event.time);
         assert!(delivery.link.is_some() || !is_final, "{:?}: a confirmed member has no link", delivery.event);
+        let earlier_link = delivery.earlier_link.as_deref().filter(|_| !delivery.is_active_afterwards);
+        expectations.extend(earlier_link.map(|link| (link, false)));
         let Some((link, link_time)) = &delivery.link else { continue };
         let is_void =
             !newest.is_active || lapses().any(|lapse| !lapse.is_active_afterwards && lapse.start_time > *link_time);
