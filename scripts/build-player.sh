@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
-# Builds the web player's static files into dist/player. It needs Rust's target wasm32-unknown-unknown.
+# Builds the static files of three sites: the player in dist/player, the source's page in dist/call, and the reporter's
+# in dist/desk. It needs Rust's target wasm32-unknown-unknown.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
 target=wasm32-unknown-unknown
-output_directory=dist/player
 
 if [[ ! -d $(rustc --print target-libdir --target $target) ]]; then
     echo "error: the Rust toolchain lacks $target; run: rustup target add $target" >&2
@@ -18,12 +18,24 @@ if [[ $(wasm-bindgen --version 2>/dev/null) != "wasm-bindgen $version" ]]; then
     exit 1
 fi
 
-cargo build --locked --package blindrelay-web --target $target --profile web
-rm -rf $output_directory
-wasm-bindgen --target web --remove-name-section --out-dir $output_directory --out-name viewer \
-    "${CARGO_TARGET_DIR:-target}/$target/web/blindrelay_web.wasm"
-# The type checker reads the module's declarations from outside the published files.
-mkdir -p dist/player-types
-mv $output_directory/*.d.ts dist/player-types
-cp player/src/*.{css,html,js} $output_directory
-echo $output_directory
+# build_site FEATURE MODULE SITE PATH...: builds the module of FEATURE as MODULE.js in dist/SITE, and adds the PATHs of player/src.
+build_site() {
+    local feature=$1 module_directory site_directory=dist/$3
+    module_directory=$(dirname "$2")
+    cargo build --locked --package blindrelay-web --target $target --profile web --no-default-features --features "$feature"
+    rm -rf "$site_directory"
+    mkdir -p "$site_directory/$module_directory" "dist/player-types/$module_directory"
+    wasm-bindgen --target web --remove-name-section --out-dir "$site_directory/$module_directory" --out-name "$(basename "$2")" \
+        "${CARGO_TARGET_DIR:-target}/$target/web/blindrelay_web.wasm"
+    # The type checker reads the module's declarations from outside the published files.
+    mv "$site_directory/$module_directory"/*.d.ts "dist/player-types/$module_directory"
+    (cd player/src && cp -R "${@:4}" "../../$site_directory")
+    find "$site_directory" -name '*.d.ts' -delete
+    [[ $module_directory == . ]] || mv "$site_directory/$module_directory/index.html" "$site_directory"
+    echo "$site_directory"
+}
+
+shared_paths=({connector,dom,driver,site,tunnels,video-track}.js)
+build_site viewer viewer player "${shared_paths[@]}" index.html style.css {audio-track,controls,main,page-state,playback,states,timeline,worker}.js
+build_site source source/module call "${shared_paths[@]}" rpc.js call media source
+build_site desk desk/module desk "${shared_paths[@]}" rpc.js storage.js call media desk

@@ -14,7 +14,7 @@ name="$("$binary" --version | tr ' ' -)-$(rustc --print host-tuple)"
 
 package_directory="$staging_directory/$name"
 mkdir -p "$package_directory/completions" dist
-cp -R "$binary" README.md CHANGELOG.md LICENSE-APACHE LICENSE-MIT deploy dist/player docs scenarios "$package_directory"
+cp -R "$binary" README.md CHANGELOG.md LICENSE-APACHE LICENSE-MIT deploy dist/{call,desk,player} docs scenarios "$package_directory"
 for shell in bash fish zsh; do
     "$binary" completions "$shell" >"$package_directory/completions/blindrelay.$shell"
 done

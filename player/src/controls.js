@@ -1,35 +1,12 @@
-// The page's elements, and the controls for sound, quality and full screen.
+// The controls for sound, quality and full screen.
 
 /** @import { AudioTrack } from "./audio-track.js" */
+
+import { getElement, setText } from "./dom.js";
 
 const VOLUME_STEP = 10;
 /** The volume after unmuting at a volume of 0. */
 const UNMUTE_VOLUME = 50;
-
-/**
- * @template {HTMLElement} T
- * @param {string} id
- * @param {new () => T} type
- */
-export function getElement(id, type) {
-  const element = document.getElementById(id);
-  if (!(element instanceof type)) {
-    throw new Error(`the element #${id} is missing`);
-  }
-  return element;
-}
-
-/**
- * Changes the text only if it differs, so that a screen reader announces it once.
- * @param {string} id
- * @param {string} text
- */
-export function setText(id, text) {
-  const element = getElement(id, HTMLElement);
-  if (element.textContent !== text) {
-    element.textContent = text;
-  }
-}
 
 export class Controls {
   #isMuted = false;

@@ -2,7 +2,8 @@
 
 /** @import { Command, PageEvent, Statistics } from "./messages.js" */
 
-import { Controls, exitFullScreen, getElement, setText } from "./controls.js";
+import { Controls, exitFullScreen } from "./controls.js";
+import { decodeEscapes, getElement, setText } from "./dom.js";
 import { PageState } from "./page-state.js";
 import { Playback } from "./playback.js";
 import { RETRY_INTERVAL_MS, isClockAhead, sleepWithJitter } from "./site.js";
@@ -149,14 +150,6 @@ function handleAnimationFrame() {
     advancePlayback();
     requestAnimationFrame(handleAnimationFrame);
   }
-}
-
-/**
- * Decodes the percent escapes that mail software adds to a link. Unlike `decodeURIComponent`, it accepts any `text`.
- * @param {string} text
- */
-function decodeEscapes(text) {
-  return new URLSearchParams(`text=${text.replaceAll("&", "%26")}`).get("text") ?? "";
 }
 
 function startPlayer() {

@@ -36,16 +36,19 @@ export type Command =
   | { type: "requireKeyframe" }
   | { type: "leave" };
 
-/** Totals since the page was loaded. */
-export type Statistics = {
-  relay: string;
-  carrier: string;
-  missingFrameCount: number;
+export type PictureStatistics = {
   receivedPictureCount: number;
   decodedPictureCount: number;
   shownPictureCount: number;
+  decoderErrorCount: number;
+};
+
+/** Totals since the page was loaded. */
+export type Statistics = PictureStatistics & {
+  relay: string;
+  carrier: string;
+  missingFrameCount: number;
   receivedAudioCount: number;
   decodedAudioCount: number;
   playedAudioCount: number;
-  decoderErrorCount: number;
 };

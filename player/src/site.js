@@ -1,4 +1,4 @@
-// Requests to the site that serves the player.
+// Requests to the site that serves the page. Paths start at its root, which has this script.
 
 /** The timeout of a request doubles with each incomplete body, so that a slow connection completes it. */
 const MIN_REQUEST_TIMEOUT_MS = 10_000;
@@ -24,7 +24,10 @@ export async function fetchFile(path) {
   for (let timeoutMs = MIN_REQUEST_TIMEOUT_MS; ;) {
     let hasResponse = false;
     try {
-      const response = await fetch(path, { cache: "no-cache", signal: AbortSignal.timeout(timeoutMs) });
+      const response = await fetch(new URL(path, import.meta.url), {
+        cache: "no-cache",
+        signal: AbortSignal.timeout(timeoutMs),
+      });
       hasResponse = true;
       if (response.status < 500 && response.status !== 408 && response.status !== 429) {
         return response.ok ? await response.arrayBuffer() : new ArrayBuffer(0);
@@ -42,7 +45,11 @@ export async function fetchManifest() {
 
 /** Returns the headers of a new response of the site, if it answers. */
 function fetchHeaders() {
-  return fetch("manifest", { method: "HEAD", cache: "no-store", signal: AbortSignal.timeout(PROBE_TIMEOUT_MS) }).then(
+  return fetch(new URL("manifest", import.meta.url), {
+    method: "HEAD",
+    cache: "no-store",
+    signal: AbortSignal.timeout(PROBE_TIMEOUT_MS),
+  }).then(
     (response) => response.headers,
     () => undefined,
   );

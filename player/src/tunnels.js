@@ -10,6 +10,8 @@ const MAX_BUFFERED_LENGTH = 64 * 1024;
 /** Holds the burst of a keyframe while the worker is busy. A browser's default may be as low as one datagram. */
 const MAX_INCOMING_DATAGRAM_COUNT = 1024;
 const MAX_OUTGOING_DATAGRAM_COUNT = 64;
+/** A browser throttles its uplink under loss. Its queue would then only delay what the link has already repeated. */
+const MAX_OUTGOING_AGE_MS = 100;
 
 export const connector = new Connector(probeSite);
 
@@ -58,6 +60,7 @@ function openWebTransport(url, certificateHashes, listener) {
       incomingHighWaterMark: MAX_INCOMING_DATAGRAM_COUNT,
       incomingMaxBufferedDatagrams: MAX_INCOMING_DATAGRAM_COUNT,
       outgoingHighWaterMark: MAX_OUTGOING_DATAGRAM_COUNT,
+      outgoingMaxAge: MAX_OUTGOING_AGE_MS,
       outgoingMaxBufferedDatagrams: MAX_OUTGOING_DATAGRAM_COUNT,
     });
     writer = (datagrams.createWritable?.() ?? datagrams.writable).getWriter();

@@ -1,6 +1,6 @@
 // Decodes pictures shortly before they are due, and draws them.
 
-/** @import { Statistics, VideoEvent } from "./messages.js" */
+/** @import { PictureStatistics, VideoEvent } from "./messages.js" */
 
 /** A hardware decoder stalls when the page holds many of its pictures. */
 const MAX_DECODED_COUNT = 5;
@@ -67,7 +67,7 @@ export class VideoTrack {
 
   /**
    * @param {HTMLCanvasElement} canvas
-   * @param {Statistics} statistics
+   * @param {PictureStatistics} statistics
    */
   constructor(canvas, statistics) {
     this.#canvas = canvas;

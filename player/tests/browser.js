@@ -11,13 +11,26 @@ import { TIMEOUT_MS, waitUntil } from "./cluster.js";
 /** @import { Browser, BrowserContextOptions, Page } from "playwright-core" */
 /** @import { Statistics } from "../src/messages.js" */
 
-/** Starts the program in the variable CHROMIUM, or else `chromium` on the PATH. */
-export function launchBrowser() {
-  const paths = (process.env.PATH ?? "").split(delimiter).map((directory) => join(directory, "chromium"));
-  const executablePath = process.env.CHROMIUM ?? paths.find((path) => existsSync(path));
+/**
+ * Returns the path in the environment variable `variable`, or else that of `name` on the PATH.
+ * @param {string} name
+ * @param {string} variable
+ */
+export function findProgram(name, variable) {
+  const paths = (process.env.PATH ?? "").split(delimiter).map((directory) => join(directory, name));
+  const executablePath = process.env[variable] ?? paths.find((path) => existsSync(path));
   if (!executablePath) {
-    throw new Error("chromium is not on the PATH; install it or set CHROMIUM");
+    throw new Error(`${name} is not on the PATH; install it or set ${variable}`);
   }
+  return executablePath;
+}
+
+/**
+ * Starts Chromium.
+ * @param {string[]} extraArgs
+ */
+export function launchBrowser(...extraArgs) {
+  const executablePath = findProgram("chromium", "CHROMIUM");
   // The gateways' certificate is self-signed. WebTransport ignores this flag, and checks the manifest's hash.
   const args = ["--disable-gpu", "--ignore-certificate-errors", "--autoplay-policy=document-user-activation-required"];
   // These defaults of Playwright would turn off what a user's browser does to a background tab.
@@ -26,7 +39,7 @@ export function launchBrowser() {
     "--disable-backgrounding-occluded-windows",
     "--disable-renderer-backgrounding",
   ];
-  return chromium.launch({ executablePath, args, ignoreDefaultArgs, timeout: TIMEOUT_MS });
+  return chromium.launch({ executablePath, args: [...args, ...extraArgs], ignoreDefaultArgs, timeout: TIMEOUT_MS });
 }
 
 /** Runs in the page: connects an analyser beside the audio output. */
@@ -36,7 +49,10 @@ function installAudioProbe() {
     /** @this {AudioNode} */
     connect(/** @type {AudioNode} */ destination) {
       if (destination instanceof AudioDestinationNode) {
-        const analyser = new AnalyserNode(this.context, { fftSize: 4096, smoothingTimeConstant: 0 });
+        /** @type {AnalyserNode | undefined} */
+        const previous = Reflect.get(window, "analyser");
+        const options = { fftSize: 4096, smoothingTimeConstant: 0 };
+        const analyser = previous?.context === this.context ? previous : new AnalyserNode(this.context, options);
         Reflect.apply(connect, this, [analyser]);
         Object.assign(window, { analyser });
       }
@@ -46,6 +62,7 @@ function installAudioProbe() {
 }
 
 export class PlayerPage {
+  headingSelector = "h1";
   /** @type {string[]} */
   errors = [];
   /** @type {string[]} */
@@ -60,12 +77,14 @@ export class PlayerPage {
   }
 
   /**
+   * @template {PlayerPage} T
+   * @this {new (page: Page) => T}
    * @param {Browser} browser
    * @param {string} url
    * @param {BrowserContextOptions & { initScript?: () => void }} [options]
    */
   static async open(browser, url, { initScript, ...options } = {}) {
-    const player = new PlayerPage(await browser.newPage({ viewport: { width: 800, height: 610 }, ...options }));
+    const player = new this(await browser.newPage({ viewport: { width: 800, height: 610 }, ...options }));
     await player.page.addInitScript(installAudioProbe);
     await player.page.addInitScript(initScript ?? "");
     await player.page.goto(url);
@@ -107,7 +126,10 @@ export class PlayerPage {
    * @param {string} expectedHeading
    */
   async waitForState(name, expectedHeading) {
-    const getState = async () => [await this.page.getAttribute("body", "data-state"), await this.page.innerText("h1")];
+    const getState = async () => [
+      await this.page.getAttribute("body", "data-state"),
+      await this.page.innerText(this.headingSelector),
+    ];
     await waitUntil(getState, ([state, heading]) => state === name && heading === expectedHeading);
     assert.ok(await this.page.evaluate(() => document.documentElement.scrollWidth <= innerWidth), name);
     if (process.env.SCREENSHOT_DIRECTORY) {

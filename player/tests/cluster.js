@@ -7,7 +7,7 @@ import { once } from "node:events";
 import { copyFile, mkdir, mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
 import { createServer } from "node:http";
 import { tmpdir } from "node:os";
-import { extname, join, resolve } from "node:path";
+import { basename, extname, join, resolve } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 
@@ -18,7 +18,7 @@ const ROOT_DIRECTORY = resolve(import.meta.dirname, "../..");
 export const BINARY = resolve(ROOT_DIRECTORY, process.env.CARGO_TARGET_DIR ?? "target", "debug/blindrelay");
 export const PLAYER_DIRECTORY = join(ROOT_DIRECTORY, "dist/player");
 /** Bounds every wait. It is far above the expected times, so that a loaded machine does not fail a test. */
-export const TIMEOUT_MS = 90_000;
+export const TIMEOUT_MS = Number(process.env.TEST_TIMEOUT_MS ?? 90_000);
 /** @type {Record<string, string>} */
 const CONTENT_TYPES = {
   ".css": "text/css",
@@ -84,6 +84,8 @@ export class Process {
 export class Cluster {
   directory = "";
   siteUrl = "";
+  callUrl = "";
+  deskUrl = "";
   /** @type {Relay[]} */
   relays = [];
   /**
@@ -205,20 +207,48 @@ export class Cluster {
 
   /** Serves the player, and the manifest in `directory`, at `siteUrl`. */
   async startSite() {
+    this.siteUrl = await this.#serveDirectory(PLAYER_DIRECTORY);
+  }
+
+  /** Creates reporter.key, and serves the sources' page at `callUrl` and the reporters' at `deskUrl`. */
+  async startCallSites() {
+    await this.runCommand("credential create reporter");
+    this.callUrl = await this.#serveDirectory(join(PLAYER_DIRECTORY, "../call"));
+    await writeFile(join(this.directory, "settings.json"), JSON.stringify({ callUrl: this.callUrl }));
+    this.deskUrl = await this.#serveDirectory(join(PLAYER_DIRECTORY, "../desk"));
+  }
+
+  /**
+   * Starts a command of the binary.
+   * @param {string[]} args
+   */
+  startCommand(...args) {
+    const process = new Process(BINARY, args, this.directory);
+    this.#processes.push(process);
+    return process;
+  }
+
+  /**
+   * Returns the URL of a new site.
+   * @param {string} siteDirectory
+   */
+  async #serveDirectory(siteDirectory) {
     const server = createServer(async (request, response) => {
       this.siteRequests.push(`${request.url} ${request.rawHeaders}`);
       const name = request.url?.slice(1) || "index.html";
       try {
-        const body = await readFile(join(name === "manifest" ? this.directory : PLAYER_DIRECTORY, name));
+        const body = await readFile(
+          join(["manifest", "settings.json"].includes(name) ? this.directory : siteDirectory, name),
+        );
         response.writeHead(200, { "Content-Type": CONTENT_TYPES[extname(name)] ?? "text/plain" });
-        response.end(name === "worker.js" ? body + this.workerSuffix : body);
+        response.end(basename(name) === "worker.js" ? body + this.workerSuffix : body);
       } catch {
         response.writeHead(404).end();
       }
     });
     await once(server.listen(0, "127.0.0.1"), "listening");
     this.#sockets.push(server);
-    this.siteUrl = `http://127.0.0.1:${/** @type {AddressInfo} */ (server.address()).port}/`;
+    return `http://127.0.0.1:${/** @type {AddressInfo} */ (server.address()).port}/`;
   }
 
   /** @param {string} args */

@@ -15,10 +15,14 @@ export class ImpairedPath {
   lossPercent = 0;
   /** The rate of one drop-tail queue towards the browsers. */
   downlinkKbps = Infinity;
+  /** The same from the browsers. */
+  uplinkKbps = Infinity;
   oneWayDelayMs = 25;
   /** The packets that have entered the path. */
   packetCounts = { uplink: 0, downlink: 0 };
-  #queueEnd = 0;
+  /** Their IP bytes. */
+  byteCounts = { uplink: 0, downlink: 0 };
+  #queueEnds = { uplink: 0, downlink: 0 };
 
   /**
    * Starts `cluster` behind this path. WebSocket would bypass it, so nothing listens on its advertised port.
@@ -41,27 +45,28 @@ export class ImpairedPath {
     const insides = new Map();
     outside.on("message", (datagram, { port }) => {
       const inside =
-        insides.get(port) ?? createProxySocket().on("message", (reply) => this.#queueDatagram(outside, reply, port));
+        insides.get(port) ??
+        createProxySocket().on("message", (reply) => this.#queueDatagram("downlink", outside, reply, port));
       insides.set(port, inside);
-      this.packetCounts.uplink += 1;
-      this.#sendDatagram(inside, datagram, gatewayPort, 0);
+      this.#queueDatagram("uplink", inside, datagram, gatewayPort);
     });
     await once(outside, "listening");
     return outside.address().port;
   }
 
   /**
+   * @param {"uplink" | "downlink"} direction
    * @param {Socket} socket
    * @param {Buffer} datagram
    * @param {number} port
    */
-  #queueDatagram(socket, datagram, port) {
-    const now = performance.now();
-    this.packetCounts.downlink += 1;
-    if (this.#queueEnd < now + MAX_QUEUE_DELAY_MS) {
-      const bitCount = 8 * (datagram.length + IP_AND_UDP_HEADER_LENGTH);
-      this.#queueEnd = Math.max(this.#queueEnd, now) + bitCount / this.downlinkKbps;
-      this.#sendDatagram(socket, datagram, port, this.#queueEnd - now);
+  #queueDatagram(direction, socket, datagram, port) {
+    const [now, length] = [performance.now(), datagram.length + IP_AND_UDP_HEADER_LENGTH];
+    this.packetCounts[direction] += 1;
+    this.byteCounts[direction] += length;
+    if (this.#queueEnds[direction] < now + MAX_QUEUE_DELAY_MS) {
+      this.#queueEnds[direction] = Math.max(this.#queueEnds[direction], now) + (8 * length) / this[`${direction}Kbps`];
+      this.#sendDatagram(socket, datagram, port, this.#queueEnds[direction] - now);
     }
   }
 

@@ -5,6 +5,7 @@
 
 mod bitrate;
 mod call;
+pub mod chat;
 mod distributor;
 pub mod driver;
 mod publisher;

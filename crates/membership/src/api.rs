@@ -103,7 +103,7 @@ impl Service {
         };
         let expiry = SystemTime::UNIX_EPOCH + Duration::from_secs(ticket.ticket.get_unverified().expiry.0);
         let expiry = humantime::format_rfc3339_seconds(expiry).to_string();
-        Ok(Json(LinkResponse { link: format_link(&self.player_url, &ticket), expiry }))
+        Ok(Json(LinkResponse { link: format_link(&self.player_url, &*ticket), expiry }))
     }
 }
 

@@ -1,4 +1,4 @@
-//! What the viewer tells the player's scripts. `player/src/messages.d.ts` declares the same types.
+//! What the clients tell the scripts. `player/src/messages.d.ts` declares the same types.
 
 use blindrelay_client_core::tunnel::TunnelAction;
 use blindrelay_client_core::{RelayFault, ViewerEnd, ViewerState};
@@ -92,10 +92,7 @@ impl From<ViewerState> for Event {
             ViewerState::Paused => "paused",
             ViewerState::BroadcastEnded => "broadcast-ended",
             ViewerState::Reconnecting => "reconnecting",
-            ViewerState::NoRelay(RelayFault::Full) => "relays-full",
-            ViewerState::NoRelay(RelayFault::Refused(_)) => "relays-refuse",
-            ViewerState::NoRelay(RelayFault::Incompatible) => "incompatible",
-            ViewerState::NoRelay(_) => "unreachable",
+            ViewerState::NoRelay(fault) => get_fault_name(fault),
             ViewerState::Ended(ViewerEnd::Left) => "left",
             ViewerState::Ended(ViewerEnd::Removed) => "removed",
             ViewerState::Ended(ViewerEnd::Expired) => "expired",
@@ -104,5 +101,15 @@ impl From<ViewerState> for Event {
             _ => "connecting",
         };
         Self::State { name, is_final: matches!(state, ViewerState::Ended(_)) }
+    }
+}
+
+/// Returns the state of a client that no relay serves.
+pub fn get_fault_name(fault: RelayFault) -> &'static str {
+    match fault {
+        RelayFault::Full => "relays-full",
+        RelayFault::Refused(_) => "relays-refuse",
+        RelayFault::Incompatible => "incompatible",
+        _ => "unreachable",
     }
 }

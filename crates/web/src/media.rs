@@ -15,11 +15,13 @@ const OPUS_SAMPLE_RATE: u32 = 48_000;
 
 pub struct MediaConverter {
     filter: PictureFilter,
+    program: Option<Program>,
+    reported_program: Option<Program>,
 }
 
 impl Default for MediaConverter {
     fn default() -> Self {
-        Self { filter: PictureFilter::for_strict_decoder() }
+        Self { filter: PictureFilter::for_strict_decoder(), program: None, reported_program: None }
     }
 }
 
@@ -29,11 +31,18 @@ impl MediaConverter {
         self.filter.require_keyframe();
     }
 
+    /// Returns the tracks that the last frame has stated, if they have changed.
+    pub fn take_tracks_event(&mut self) -> Option<Event> {
+        let program = self.program.filter(|program| self.reported_program.replace(*program) != Some(*program))?;
+        Some(Event::Tracks { has_audio: program.audio.is_some(), has_video: program.video.is_some() })
+    }
+
     /// Returns `None` for a picture that depends on a missing one.
     pub fn convert_frame(&mut self, received: ReceivedFrame) -> Option<Event> {
         let is_video = received.frame.track == Track::Video;
         let track = if is_video { "video" } else { "audio" };
         let parameters = CodecParameters::decode(&received.description.codec_parameters, is_video);
+        self.program = parameters.map(|parameters| parameters.program).or(self.program);
         let Some((parameters, presentation_time_us)) = parameters.zip(received.description.presentation_time_us) else {
             return Some(Event::Unsupported { track: "stream", format: "not MPEG-TS".to_owned() });
         };
@@ -65,11 +74,6 @@ impl MediaConverter {
             Event::Unsupported { track, format: format.to_owned() }
         }))
     }
-}
-
-/// Returns the tracks that `received` states, if it is from a transport stream.
-pub fn read_program(received: &ReceivedFrame) -> Option<Program> {
-    Some(CodecParameters::decode(&received.description.codec_parameters, received.frame.track == Track::Video)?.program)
 }
 
 /// Returns the codec string of RFC 6381 for `keyframe`, or the name of the format if it has none.

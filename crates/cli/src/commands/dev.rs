@@ -21,7 +21,7 @@ use super::authority::{Authority, AuthorityOptions, OrganizationOptions};
 use super::channel::create_channel;
 use super::credential::{CredentialRequest, StagedCredential};
 use super::delivery::SecretDestination;
-use super::dev_player::PlayerFiles;
+use super::dev_sites::{Links, Sites};
 use super::invite::{ReporterOptions, create_invite};
 use super::manifest::{create_manifest, format_node_counts};
 use super::organization::create_organization;
@@ -40,6 +40,8 @@ use crate::input::hosts::Hosts;
 const MANIFEST_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const CHANNEL_NAME: &str = "demo";
 const TICKET_PATH: &str = "viewer.ticket";
+const INVITE_PATH: &str = "source.invite";
+const REPORTER_PATH: &str = "reporter.key";
 const SUBSCRIBER_NAME: &str = "viewer@example.org";
 /// The validity of the ticket and the invite. Credentials and the manifest have twice this.
 const VALIDITY: Duration = Duration::from_secs(366 * 24 * 3600);
@@ -55,14 +57,14 @@ pub struct DevOptions {
     /// The number of key distributors; with 0, the publisher admits the viewers
     #[arg(long, value_name = "COUNT", default_value_t = 2, value_parser = clap::value_parser!(u8).range(..=16))]
     distributors: u8,
-    /// The built web player [default: player beside this program, or dist/player]
+    /// The built web player, with the sites call and desk beside it [default: player beside this program, or dist/player]
     #[arg(long, value_name = "DIRECTORY")]
     player: Option<PathBuf>,
 }
 
 pub async fn run_dev_cluster(context: &Context, options: DevOptions) -> Result<()> {
     let mut signals = StopSignals::register()?;
-    let player = PlayerFiles::load(options.player)?;
+    let sites = Sites::load(options.player)?;
     let directory = tempfile::TempDir::with_prefix("blindrelay-")?;
     std::env::set_current_dir(&directory)?;
     let organization =
@@ -112,9 +114,8 @@ pub async fn run_dev_cluster(context: &Context, options: DevOptions) -> Result<(
     }
     let roster = RosterService::start(identity, trust, socket, Path::new(DATABASE_PATH))?;
     create_ticket_and_invite(context).await?;
-    let ticket = std::fs::read_to_string(TICKET_PATH)?;
-    let link = player.map(PlayerFiles::start_server).transpose()?.map(|url| format!("{url}#{}", ticket.trim()));
-    print_commands(context, directory.path(), &node_counts, link)?;
+    let links = sites.start_servers(TICKET_PATH, INVITE_PATH, REPORTER_PATH, "reporter.invites")?;
+    print_commands(context, directory.path(), &node_counts, links)?;
     tokio::select! {
         () = signals.wait_for_signal() => {}
         () = report_stored_manifest(&relays, &roster, &distributors) => {}
@@ -178,14 +179,14 @@ async fn create_ticket_and_invite(context: &Context) -> Result<()> {
     issuer.deliver_ticket(context, &subscriber, IssueKind::First, || Ok(|text| ticket.stage(text))).await?;
     ticket.commit_file()?;
 
-    let options = ReporterOptions { credential: "reporter.key".into(), invites: None };
+    let options = ReporterOptions { credential: REPORTER_PATH.into(), invites: None };
     let reporter = options.open_reporter(context, Path::new(MANIFEST_PATH))?;
-    let mut invite = SecretDestination::new(Some("source.invite".into()))?;
-    create_invite(&reporter, "source", None, get_now().wall + VALIDITY, &mut invite)?;
+    let mut invite = SecretDestination::new(Some(INVITE_PATH.into()))?;
+    create_invite(&reporter, "source", None, None, get_now().wall + VALIDITY, &mut invite)?;
     invite.commit_file().map(drop)
 }
 
-fn print_commands(context: &Context, directory: &Path, node_counts: &str, link: Option<String>) -> Result<()> {
+fn print_commands(context: &Context, directory: &Path, node_counts: &str, links: Links) -> Result<()> {
     // A relative path to the binary would not work from another directory.
     let program =
         std::env::args_os().next().and_then(|name| name.into_string().ok()).filter(|name| !name.contains('/'));
@@ -206,18 +207,26 @@ fn print_commands(context: &Context, directory: &Path, node_counts: &str, link: 
         commands.extend([first, second]);
     }
     let encoder_command = format!("{ENCODER_COMMAND} | {prefix} publish --input -");
-    text += &match &link {
+    text += &match &links.player {
         Some(link) => {
             format!("\nTo watch real video in a browser, publish with:\n\n{encoder_command}\n\nand open:\n\n{link}\n")
         }
-        None => "\nTo watch in a browser, build the player with scripts/build-player.sh and start again.\n".to_owned(),
+        None => "\nTo watch and call in a browser, build the pages with scripts/build-player.sh and start again.\n"
+            .to_owned(),
     };
+    if let Some((desk, call)) = links.desk.as_ref().zip(links.call.as_ref()) {
+        text += &format!(
+            "\nTo call in a browser, open the reporter's desk:\n\n{desk}\n\nand the source's link:\n\n{call}\n"
+        );
+    }
     text += "\nCtrl-C stops the cluster and deletes its directory.";
     let value = json!({
         "directory": directory.to_string_lossy(),
         "commands": commands,
         "encoder_command": encoder_command,
-        "link": link,
+        "link": links.player,
+        "call_link": links.call,
+        "desk_link": links.desk,
     });
     Ok(context.output.print_result(value, text)?)
 }

@@ -4,14 +4,17 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
+use blindrelay_client::store::format_link;
 use blindrelay_client::store::{self, CredentialFile, InviteStatus, Record};
 use blindrelay_proto::{Entropy, Trust, UnixTime};
 use clap::{Args, Subcommand};
 use serde_json::json;
+use url::Url;
 
 use super::companion::find_companion_list;
 use super::delivery::SecretDestination;
 use super::invite_store::InviteStore;
+use super::subscriber::parse_player_url;
 use crate::context::{Context, MANIFEST_PATH, read_trust, renew_expired_trust};
 use crate::expiry::{describe_state, format_time, parse_duration};
 use crate::failure::failure;
@@ -79,7 +82,8 @@ pub enum InviteCommand {
     /// Create a one-line invite with which a source can call
     #[command(after_help = "Examples:
   blindrelay invite create source-1
-  blindrelay invite create source-2 --valid-for 12h --output source-2.invite")]
+  blindrelay invite create source-2 --valid-for 12h --output source-2.invite
+  blindrelay invite create source-3 --link https://call.example.org/")]
     Create {
         /// A name for the invite, which stays on this machine
         #[arg(value_parser = parse_label)]
@@ -90,6 +94,9 @@ pub enum InviteCommand {
         /// Make the source call through a relay of this zone, which must be that of `call listen`
         #[arg(long, value_parser = parse_label)]
         zone: Option<String>,
+        /// Write the invite as a link to the call page at URL; the link works as an invite file too
+        #[arg(long, value_name = "URL", value_parser = parse_player_url)]
+        link: Option<Url>,
         /// Write the invite to FILE instead of standard output
         #[arg(long, short, value_name = "FILE")]
         output: Option<PathBuf>,
@@ -132,12 +139,12 @@ pub enum InviteCommand {
 impl InviteCommand {
     pub fn run(self, context: &Context) -> Result<()> {
         match self {
-            Self::Create { name, valid_for, zone, output, manifest, reporter } => {
+            Self::Create { name, valid_for, zone, link, output, manifest, reporter } => {
                 let reporter = reporter.open_reporter(context, &manifest)?;
                 reporter.warn_of_unknown_zone(context, zone.as_deref());
                 let mut destination = SecretDestination::new(output)?;
                 let expiry = context.limit_expiry(valid_for, &reporter.credential);
-                create_invite(&reporter, &name, zone.as_deref(), expiry, &mut destination)?;
+                create_invite(&reporter, &name, zone.as_deref(), link.as_ref(), expiry, &mut destination)?;
                 destination.commit(context, "invite", &name, expiry)
             }
             Self::List(reporter) => {
@@ -210,13 +217,14 @@ pub fn create_invite(
     reporter: &Reporter,
     name: &str,
     zone: Option<&str>,
+    page_url: Option<&Url>,
     expiry: UnixTime,
     destination: &mut SecretDestination,
 ) -> Result<()> {
     let signer = &reporter.credential.signer;
     let (invite, entry) =
         store::create_invite_in_zone(signer, &reporter.trust, zone, expiry, &mut Entropy::from_system());
-    destination.stage(invite.to_text())?;
+    destination.stage(page_url.map_or_else(|| invite.to_text(), |url| format_link(url, &invite)))?;
     reporter.invites.update_list(|list| match list.entries.insert(name.to_owned(), entry.clone()) {
         Some(_) => Err(failure!(InvalidInput, "an invite named {name:?} exists; revoke it or choose another name")),
         None => reporter.invites.record_confirmation(name, &entry),

@@ -6,7 +6,7 @@ mod companion;
 pub mod credential;
 mod delivery;
 pub mod dev;
-mod dev_player;
+mod dev_sites;
 mod discarded_forks;
 mod first_version;
 pub mod invite;

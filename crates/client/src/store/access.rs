@@ -29,9 +29,9 @@ impl Record for Invite {
     }
 }
 
-/// Returns the link that opens `ticket` in the web player at `player_url`.
-pub fn format_link(player_url: impl AsRef<str>, ticket: &TicketFile) -> Zeroizing<String> {
-    Zeroizing::new([player_url.as_ref(), "#", &ticket.to_text()].concat())
+/// Returns the link that opens `record`, a ticket or an invite, in the page at `page_url`.
+pub fn format_link(page_url: impl AsRef<str>, record: &impl Record) -> Zeroizing<String> {
+    Zeroizing::new([page_url.as_ref(), "#", &record.to_text()].concat())
 }
 
 /// Returns a new invite to the line of `reporter`, and the entry with which the reporter's listener accepts it.

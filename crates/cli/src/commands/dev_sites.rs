@@ -1,0 +1,125 @@
+//! Serves the web pages for `dev`, each site on an origin of its own.
+
+use std::collections::HashMap;
+use std::net::Ipv4Addr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::Result;
+use bytes::Bytes;
+use http_body_util::Full;
+use hyper::header::{CACHE_CONTROL, CONTENT_TYPE, HeaderValue};
+use hyper::{Response, StatusCode};
+use serde_json::json;
+
+use crate::context::MANIFEST_PATH;
+use crate::daemon::http::start_http_server;
+use crate::failure::failure;
+
+/// Tells a built player from the directory of its sources.
+const MODULE_NAME: &str = "viewer_bg.wasm";
+/// Only files with these extensions are served.
+const CONTENT_TYPES: [(&str, &str); 4] =
+    [("css", "text/css"), ("html", "text/html"), ("js", "text/javascript"), ("wasm", "application/wasm")];
+
+/// The links to the pages that are built.
+#[derive(Default)]
+pub struct Links {
+    pub player: Option<String>,
+    pub call: Option<String>,
+    pub desk: Option<String>,
+}
+
+/// The files of the built sites.
+#[derive(Default)]
+pub struct Sites {
+    player: Option<Site>,
+    call_and_desk: Option<(Site, Site)>,
+}
+
+impl Sites {
+    /// Reads the player in `directory`, or else looks where a release archive and the build script put it. The sites
+    /// `call` and `desk` are beside it.
+    pub fn load(directory: Option<PathBuf>) -> Result<Self> {
+        let has_player = |directory: &PathBuf| directory.join(MODULE_NAME).is_file();
+        if let Some(directory) = directory.as_ref().filter(|directory| !has_player(directory)) {
+            return Err(failure!(InvalidInput, "--player {directory:?} has no {MODULE_NAME}; expected a built player"));
+        }
+        let defaults = [std::env::current_exe()?.with_file_name("player"), "dist/player".into()];
+        let Some(directory) = directory.or_else(|| defaults.into_iter().find(has_player)) else {
+            return Ok(Self::default());
+        };
+        let read_site = |path: PathBuf| path.join("index.html").is_file().then(|| Site::read_files(&path)).transpose();
+        let call_and_desk = read_site(directory.join("../call"))?.zip(read_site(directory.join("../desk"))?);
+        Ok(Self { player: read_site(directory)?, call_and_desk })
+    }
+
+    /// Serves the sites on loopback, and returns links with the secrets in the files of the working directory.
+    pub fn start_servers(self, ticket: &str, invite: &str, credential: &str, invite_list: &str) -> Result<Links> {
+        let format_link = |url: &str, paths: &[&str]| -> Result<_> {
+            let texts = paths.iter().map(|path| Ok(std::fs::read_to_string(path)?.trim().to_owned()));
+            Ok(Some(format!("{url}#{}", texts.collect::<Result<Vec<_>>>()?.join("&"))))
+        };
+        let mut links = Links::default();
+        if let Some(player) = self.player {
+            links.player = format_link(&player.start_server()?, &[ticket])?;
+        }
+        if let Some((call, mut desk)) = self.call_and_desk {
+            let call_url = call.start_server()?;
+            let settings = json!({ "callUrl": call_url, "isDemo": true }).to_string();
+            desk.0.insert("/settings.json".to_owned(), ("application/json", settings.into()));
+            links.call = format_link(&call_url, &[invite])?;
+            links.desk = format_link(&desk.start_server()?, &[credential, invite_list])?;
+        }
+        Ok(links)
+    }
+}
+
+/// The content type and the contents of each file, by URL path.
+#[derive(Default)]
+struct Site(HashMap<String, (&'static str, Bytes)>);
+
+impl Site {
+    fn read_files(directory: &Path) -> Result<Self> {
+        let mut site = Self::default();
+        site.add_directory(directory, "")?;
+        Ok(site)
+    }
+
+    fn add_directory(&mut self, directory: &Path, url_prefix: &str) -> Result<()> {
+        for entry in directory.read_dir()? {
+            let entry = entry?;
+            let (path, url_path) = (entry.path(), format!("{url_prefix}/{}", entry.file_name().display()));
+            let has_extension = |(extension, _): &(&str, &str)| path.extension() == Some(extension.as_ref());
+            if entry.file_type()?.is_dir() {
+                self.add_directory(&path, &url_path)?;
+            } else if let Some((_, content_type)) = CONTENT_TYPES.into_iter().find(has_extension) {
+                self.0.insert(url_path, (content_type, std::fs::read(path)?.into()));
+            }
+        }
+        Ok(())
+    }
+
+    /// Serves the files and the manifest of the working directory on loopback, and returns the page's URL.
+    fn start_server(mut self) -> Result<String> {
+        self.0.insert("/manifest".to_owned(), ("text/plain", std::fs::read(MANIFEST_PATH)?.into()));
+        let files = Arc::new(self);
+        let address = start_http_server((Ipv4Addr::LOCALHOST, 0).into(), std::future::pending::<()>(), move |path| {
+            files.create_response(path)
+        })?;
+        Ok(format!("http://{address}/"))
+    }
+
+    fn create_response(&self, path: &str) -> Response<Full<Bytes>> {
+        let mut response = Response::default();
+        match self.0.get(if path == "/" { "/index.html" } else { path }) {
+            Some((content_type, contents)) => {
+                *response.body_mut() = Full::new(contents.clone());
+                response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
+                response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
+            }
+            None => *response.status_mut() = StatusCode::NOT_FOUND,
+        }
+        response
+    }
+}

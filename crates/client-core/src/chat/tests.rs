@@ -1,0 +1,118 @@
+use blindrelay_e2ee::Position;
+use blindrelay_proto::{Incarnation, VerifyingKey};
+
+use super::*;
+
+/// Delivers all frames of `sender`, and returns the events of `receiver`.
+fn deliver_frames(sender: &mut Chat, receiver: &mut Chat) -> Vec<ChatEvent> {
+    while let Some((_, OutgoingFrame { frame, description, .. })) = sender.peek_frame() {
+        let position = Position::new(Incarnation { number: 0, signing_key: VerifyingKey([0; 32]) }, 0);
+        let received = ReceivedFrame { frame, description, rendition: 0, position, timestamp_ms: 0, is_reliable: true };
+        assert!(is_chat_frame(&received));
+        receiver.handle_frame(&received);
+        sender.pop_frame();
+    }
+    std::iter::from_fn(|| receiver.poll_event()).collect()
+}
+
+/// Returns a sender and a receiver that has accepted a file of `length` bytes, and the file's identifier at each.
+fn start_file(length: u64) -> (Chat, Chat, ItemId, ItemId) {
+    let (mut sender, mut receiver) = (Chat::default(), Chat::default());
+    let sent_id = sender.offer_file("notes.pdf", length).unwrap();
+    let received_id = ItemId(sent_id.0 + 1);
+    let offer = ChatEvent::FileOffered { id: received_id, name: "notes.pdf".to_owned(), length };
+    assert_eq!(deliver_frames(&mut sender, &mut receiver), [offer]);
+    assert_eq!(sender.get_file_request(), None);
+    receiver.accept_file(received_id);
+    deliver_frames(&mut receiver, &mut sender);
+    (sender, receiver, sent_id, received_id)
+}
+
+#[test]
+fn text_is_confirmed_or_fails_with_the_call() {
+    let (mut sender, mut receiver) = (Chat::default(), Chat::default());
+    let id = sender.send_text("<b>é".to_owned()).unwrap();
+    assert!(
+        matches!(&deliver_frames(&mut sender, &mut receiver)[..], [ChatEvent::Text { text, .. }] if text == "<b>é")
+    );
+    assert_eq!(deliver_frames(&mut receiver, &mut sender), [ChatEvent::Completed { id }]);
+    let id = sender.send_text("for the first caller".to_owned()).unwrap();
+    sender.end_call();
+    assert_eq!(sender.poll_event(), Some(ChatEvent::Failed { id, failure: ChatFailure::CallEnded }));
+    assert!(sender.peek_frame().is_none());
+}
+
+#[test]
+fn file_arrives_whole_within_the_window() {
+    for length in [0, 1, CHUNK_LENGTH as u64, 3 * WINDOW_LENGTH + 5] {
+        let contents = Bytes::from_iter((0..length).map(|index| (index % 251) as u8));
+        let (mut sender, mut receiver, sent_id, received_id) = start_file(length);
+        let mut received = Vec::new();
+        while sender.files.contains_key(&sent_id) {
+            if let Some((id, range)) = sender.get_file_request() {
+                assert!(range.end - range.start <= WINDOW_LENGTH);
+                sender.write_file(id, contents.slice(range.start as usize..range.end as usize));
+                assert_eq!(sender.get_file_request(), None);
+            }
+            for event in deliver_frames(&mut sender, &mut receiver) {
+                match event {
+                    ChatEvent::FileData { bytes, .. } => received.extend(bytes),
+                    ChatEvent::FileVerified { .. } => receiver.confirm_file(received_id),
+                    event => assert!(matches!(event, ChatEvent::Progress { .. }), "{event:?}"),
+                }
+            }
+            let events = deliver_frames(&mut receiver, &mut sender);
+            assert_eq!(events.contains(&ChatEvent::Completed { id: sent_id }), received.len() as u64 == length);
+        }
+        assert_eq!(received, contents);
+    }
+}
+
+#[test]
+fn altered_missing_or_surplus_bytes_fail_at_both_parties() {
+    for replacement in [&b"abd"[..], b"ab", b"abcd", b""] {
+        let (mut sender, mut receiver, sent_id, received_id) = start_file(3);
+        sender.write_file(sent_id, "abc".into());
+        sender.outbox[0].body = Body::Chunk(replacement.into());
+        let events = deliver_frames(&mut sender, &mut receiver);
+        assert_eq!(events.last(), Some(&ChatEvent::Failed { id: received_id, failure: ChatFailure::Damaged }));
+        let failure = ChatEvent::Failed { id: sent_id, failure: ChatFailure::PeerCancelled };
+        assert_eq!(deliver_frames(&mut receiver, &mut sender), [failure]);
+    }
+}
+
+#[test]
+fn bytes_of_a_file_that_was_not_accepted_are_refused() {
+    let (mut sender, mut receiver) = (Chat::default(), Chat::default());
+    let id = sender.offer_file("a", 1).unwrap();
+    sender.queue_message(id, Body::Chunk("a".into()));
+    let events = deliver_frames(&mut sender, &mut receiver);
+    assert!(matches!(events[..], [ChatEvent::FileOffered { .. }, ChatEvent::Failed { .. }]), "{events:?}");
+}
+
+#[test]
+fn limits_apply_to_both_directions() {
+    let (mut sender, mut receiver) = (Chat::default(), Chat::default());
+    assert_eq!(sender.send_text("a".repeat(MAX_TEXT_LENGTH + 1)), Err(ChatError::TextTooLong));
+    assert_eq!(sender.offer_file("a", MAX_FILE_LENGTH + 1), Err(ChatError::FileTooLarge));
+    for index in 0..100 {
+        let length = if index == 0 { MAX_FILE_LENGTH + 1 } else { 1 };
+        sender.queue_message(ItemId(2 * index), Body::Offer { name: "a".to_owned(), length });
+    }
+    let events = deliver_frames(&mut sender, &mut receiver);
+    assert_eq!(events.len(), MAX_FILE_COUNT);
+    assert!(events.iter().all(|event| matches!(event, ChatEvent::FileOffered { length: 1, .. })));
+}
+
+#[test]
+fn file_name_is_one_visible_component() {
+    for (name, expected) in [
+        ("../../.ssh/config", "_.._.ssh_config"),
+        ("photo\u{202e}gpj.exe", "photo_gpj.exe"),
+        ("\x1b[2Jé.txt", "_[2Jé.txt"),
+        ("..", "file"),
+        (&format!("{}.pdf", "é".repeat(500)), &format!("{}.pdf", "é".repeat(98))),
+    ] {
+        assert_eq!(sanitize_file_name(name), expected);
+    }
+}

@@ -1,0 +1,40 @@
+//! Turns the chunks of WebCodecs encoders into the frames that an MPEG-TS input would give, so any receiver plays them.
+
+use blindrelay_e2ee::{Frame, FrameDescription, OutgoingFrame};
+use blindrelay_mpegts::{AudioCodec, CodecParameters, Picture, Program, VideoCodec};
+use blindrelay_proto::Track;
+
+/// Packs mono Opus, and H.264 in Annex B format without B-frames.
+#[derive(Default)]
+pub struct FramePacker {
+    /// Whether the stream has video, which every frame states.
+    pub has_video: bool,
+    picture_index: u16,
+}
+
+impl FramePacker {
+    pub fn pack_audio(&self, timestamp_us: f64, payload: Vec<u8>) -> OutgoingFrame {
+        self.pack_frame(Frame { track: Track::Audio, is_keyframe: false, payload: payload.into() }, timestamp_us, None)
+    }
+
+    pub fn pack_picture(&mut self, timestamp_us: f64, is_keyframe: bool, payload: Vec<u8>) -> OutgoingFrame {
+        self.picture_index = self.picture_index.wrapping_add(1);
+        let picture = Picture { index: self.picture_index, decode_delay_us: 0 };
+        self.pack_frame(
+            Frame { track: Track::Video, is_keyframe, payload: payload.into() },
+            timestamp_us,
+            Some(picture),
+        )
+    }
+
+    fn pack_frame(&self, frame: Frame, timestamp_us: f64, picture: Option<Picture>) -> OutgoingFrame {
+        let video = (self.has_video || picture.is_some()).then_some(VideoCodec::H264);
+        let program = Program { video, audio: Some(AudioCodec::Opus), opus_channel_code: 1 };
+        let mut frame = OutgoingFrame::from(frame);
+        frame.description = FrameDescription {
+            presentation_time_us: Some(timestamp_us as u64),
+            codec_parameters: CodecParameters { program, picture }.encode(),
+        };
+        frame
+    }
+}

@@ -1,0 +1,111 @@
+// The bytes of a call's files, in the worker.
+
+/** @import { CallParty } from "../source/module.js" */
+/** @import { Bytes } from "../messages.js" */
+/** @import { PartyEvent } from "./messages.js" */
+
+/** Received bytes become a blob in parts of this size, which the browser may keep outside the worker's memory. */
+const PART_LENGTH = 4 << 20;
+/** No browser shows a blob of this type, so a received file can only be saved. */
+const FILE_TYPE = "application/octet-stream";
+
+export class FileTransfers {
+  /** @type {Map<number, File>} */
+  #outgoing = new Map();
+  /** @type {Map<number, { parts: Blob[], chunks: Bytes[], chunkLength: number }>} */
+  #incoming = new Map();
+  #isReading = false;
+  #party;
+  #scheduleTurn;
+
+  /**
+   * @param {CallParty} party
+   * @param {() => void} scheduleTurn
+   */
+  constructor(party, scheduleTurn) {
+    this.#party = party;
+    this.#scheduleTurn = scheduleTurn;
+  }
+
+  /** @param {File} file */
+  offerFile(file) {
+    const id = this.#party.offerFile(file.name, file.size);
+    this.#outgoing.set(id, file);
+    return id;
+  }
+
+  /**
+   * Returns whether the page needs `event` too.
+   * @param {PartyEvent} event
+   */
+  handleEvent(event) {
+    if (!("id" in event)) {
+      return true;
+    }
+    const file = this.#incoming.get(event.id);
+    if (event.type === "fileOffer") {
+      this.#incoming.set(event.id, { parts: [], chunks: [], chunkLength: 0 });
+    } else if (event.type === "fileData" && file) {
+      file.chunks.push(event.data);
+      file.chunkLength += event.data.length;
+      if (file.chunkLength >= PART_LENGTH) {
+        file.parts.push(new Blob(file.chunks.splice(0)));
+        file.chunkLength = 0;
+      }
+    } else if (event.type === "fileVerified" && file) {
+      this.#confirmFile(event.id, new Blob([...file.parts, ...file.chunks]));
+    } else if (event.type === "completed" || event.type === "failed") {
+      if (event.type === "completed" && file) {
+        event.file = new Blob([...file.parts, ...file.chunks], { type: FILE_TYPE });
+      }
+      this.#incoming.delete(event.id);
+      this.#outgoing.delete(event.id);
+    }
+    this.#scheduleTurn();
+    return event.type !== "fileData" && event.type !== "fileVerified";
+  }
+
+  /** Reads the next bytes that the call has room for. */
+  async readRequest() {
+    const [id = -1, start = 0, end = 0] = this.#isReading ? [] : this.#party.getFileRequest();
+    const file = this.#outgoing.get(id);
+    if (!file) {
+      return;
+    }
+    this.#isReading = true;
+    // The browser refuses to read a file that has changed since it was chosen.
+    const bytes = await file
+      .slice(start, end)
+      .arrayBuffer()
+      .catch(() => undefined);
+    this.#isReading = false;
+    if (!this.#outgoing.has(id)) {
+      return;
+    }
+    if (bytes?.byteLength === end - start) {
+      this.#party.writeFile(id, new Uint8Array(bytes));
+    } else {
+      this.#party.cancelFile(id);
+    }
+    this.#scheduleTurn();
+  }
+
+  /**
+   * A browser reports that it had no room for a blob only when that is read.
+   * @param {number} id
+   * @param {Blob} blob
+   */
+  async #confirmFile(id, blob) {
+    const isReadable = await blob
+      .slice(-1)
+      .arrayBuffer()
+      .then(
+        () => true,
+        () => false,
+      );
+    if (this.#incoming.has(id)) {
+      this.#party[isReadable ? "confirmFile" : "cancelFile"](id);
+      this.#scheduleTurn();
+    }
+  }
+}

@@ -1,0 +1,38 @@
+// The events of a call party. crates/web/src/call/event.rs defines those that come from the WebAssembly module.
+
+import type { Bytes, PageEvent } from "../messages.js";
+
+export type CallStateEvent = { type: "callState"; name: string; isEnded: boolean; safetyCode?: string };
+
+/** `id` is odd for what the other party sends. */
+export type ChatEvent =
+  | { type: "text"; id: number; text: string }
+  | { type: "fileOffer"; id: number; name: string; length: number }
+  | { type: "fileData"; id: number; data: Bytes }
+  | { type: "fileVerified"; id: number }
+  | { type: "progress"; id: number; length: number }
+  /** The worker adds `file` to a received one. */
+  | { type: "completed"; id: number; file?: Blob }
+  | { type: "failed"; id: number; failure: "cancelled" | "peer-cancelled" | "damaged" | "call-ended" };
+
+/** The state of the jitter buffer. `positionMs` is the timestamp that it plays. */
+export type PlayoutEvent = {
+  type: "playout";
+  positionMs: number;
+  delayMs: number;
+  playedMs: number;
+  concealedMs: number;
+};
+
+export type PartyEvent =
+  | PageEvent
+  | CallStateEvent
+  | ChatEvent
+  | PlayoutEvent
+  /** The worker adds `callIndex`, which counts a reporter's calls. */
+  | { type: "incoming"; invite: string; callIndex: number }
+  | { type: "busyCaller"; invite: string }
+  | { type: "keyframeRequest" }
+  | { type: "bitrate"; bitsPerSecond: number }
+  | { type: "pictureRequest" }
+  | { type: "videoFailure" };

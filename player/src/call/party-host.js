@@ -1,0 +1,190 @@
+// Runs either party of a call in a worker, with its codecs.
+
+/** @import { Content } from "../media/video-encoder.js" */
+/** @import { CallParty } from "../source/module.js" */
+/** @import { CallStateEvent, PartyEvent } from "./messages.js" */
+
+import { Driver, MANIFEST_REFRESH_INTERVAL_MS, STATES_WITHOUT_RELAY } from "../driver.js";
+import { LiveAudioDecoder } from "../media/audio-decoder.js";
+import { Uplink } from "../media/uplink.js";
+import { postEvents } from "../rpc.js";
+import { fetchManifest, sleepWithJitter } from "../site.js";
+import { FileTransfers } from "./file-transfers.js";
+
+export class PartyHost {
+  /** @type {CallParty | undefined} */
+  #party;
+  /** @type {Driver<PartyEvent>} */
+  #driver = new Driver((events) => this.#handleEvents(events));
+  /** @type {FileTransfers | undefined} */
+  #files;
+  /**
+   * It exists only while a call is connected, so nothing from before the answer is captured.
+   * @type {Uplink | undefined}
+   */
+  #uplink;
+  /** @type {MessagePort | undefined} */
+  #capturePort;
+  /** @type {LiveAudioDecoder | undefined} */
+  #audioDecoder;
+  /** @type {Content | undefined} */
+  #videoContent;
+  #stateName = "";
+  #callIndex = 0;
+
+  /** What a `CallPanel` calls. */
+  methods = {
+    setAudioPorts: (/** @type {MessagePort} */ capturePort, /** @type {MessagePort} */ playoutPort) => {
+      this.#capturePort = capturePort;
+      this.#audioDecoder = new LiveAudioDecoder(playoutPort);
+      playoutPort.onmessage = ({ data }) => postEvents([data]);
+    },
+    setVideo: (/** @type {Content | undefined} */ content) => {
+      this.#videoContent = content;
+      this.#party?.setHasVideo(content !== undefined);
+      this.#uplink?.setVideo(content);
+    },
+    addPicture: (/** @type {VideoFrame | undefined} */ frame) => {
+      this.#uplink?.addPicture(frame);
+      frame?.close();
+    },
+    requireKeyframe: () => this.runCommand((party) => party.requireKeyframe()),
+    /** Another caller may have taken the line since the page learned of the call `callIndex`. */
+    acceptCall: (/** @type {number} */ callIndex) =>
+      this.runCommand((party) => callIndex === this.#callIndex && party.acceptCall()),
+    hangUp: () => this.#endCall((party) => party.hangUp()),
+    stop: () => this.#endCall((party) => party.stop()),
+    sendText: (/** @type {string} */ text) => this.#runInCall((party) => party.sendText(text)),
+    offerFile: (/** @type {File} */ file) => this.#runInCall(() => this.#files?.offerFile(file)),
+    acceptFile: (/** @type {number} */ id) => this.runCommand((party) => party.acceptFile(id)),
+    cancelFile: (/** @type {number} */ id) => this.runCommand((party) => party.cancelFile(id)),
+  };
+
+  constructor() {
+    this.#followManifest();
+  }
+
+  /** @param {CallParty} party It replaces one whose call has ended. */
+  setParty(party) {
+    this.#party = party;
+    this.#files = new FileTransfers(party, () => this.#driver.scheduleTurn(0));
+    this.#driver.setClient(party);
+  }
+
+  /**
+   * Runs `command` if there is a party, and then a turn.
+   * @template T
+   * @param {(party: CallParty) => T} command
+   */
+  runCommand(command) {
+    this.#driver.scheduleTurn(0);
+    return this.#party && command(this.#party);
+  }
+
+  /**
+   * @template T
+   * @param {(party: CallParty) => T} command
+   */
+  #runInCall(command) {
+    if (!this.#uplink) {
+      throw "the call is not connected";
+    }
+    return this.runCommand(command);
+  }
+
+  /** @param {(party: CallParty) => void} command */
+  #endCall(command) {
+    this.#stopMedia();
+    this.runCommand(command);
+    // A page that is being closed may not get another turn.
+    this.#driver.runTurn();
+  }
+
+  async #followManifest() {
+    for (;;) {
+      await sleepWithJitter(MANIFEST_REFRESH_INTERVAL_MS);
+      if (STATES_WITHOUT_RELAY.includes(this.#stateName)) {
+        const manifest = await fetchManifest();
+        this.runCommand((party) => party.mergeManifest(manifest));
+      }
+    }
+  }
+
+  /** @param {PartyEvent[]} events */
+  #handleEvents(events) {
+    const pageEvents = events.filter((event) => this.#handleEvent(event));
+    this.#files?.readRequest();
+    // During a call, the page needs the ticks for its video.
+    if (pageEvents.length > 0 || this.#uplink) {
+      postEvents(pageEvents);
+    }
+  }
+
+  /**
+   * Returns whether the page needs `event` too.
+   * @param {PartyEvent} event
+   */
+  #handleEvent(event) {
+    switch (event.type) {
+      case "audio":
+        this.#audioDecoder?.addPacket(event);
+        if (this.#audioDecoder?.unsupportedCodec) {
+          postEvents([{ type: "unsupported", track: "audio", format: event.config.codec }]);
+        }
+        return false;
+      case "keyframeRequest":
+        this.#uplink?.requestKeyframe();
+        return false;
+      case "bitrate":
+        this.#uplink?.setBitrate(event.bitsPerSecond);
+        return true;
+      case "incoming":
+        event.callIndex = ++this.#callIndex;
+        return true;
+      case "callState":
+        this.#handleState(event);
+        return true;
+      default:
+        return this.#files?.handleEvent(event);
+    }
+  }
+
+  /** @param {CallStateEvent} state */
+  #handleState({ name, isEnded }) {
+    this.#stateName = name;
+    // A call rings again if the reporter's desk has restarted.
+    if (isEnded || name === "ringing") {
+      this.#stopMedia();
+    } else if (name === "connected" && !this.#uplink && this.#party && this.#capturePort) {
+      this.#startMedia(this.#party, this.#capturePort);
+    }
+  }
+
+  /**
+   * @param {CallParty} party
+   * @param {MessagePort} capturePort
+   */
+  #startMedia(party, capturePort) {
+    this.#uplink = new Uplink(capturePort, {
+      sendAudio: (timestampUs, packet) => {
+        party.sendAudio(timestampUs, packet);
+        this.#driver.runTurn();
+      },
+      sendPicture: (...picture) => {
+        const isSent = party.sendPicture(...picture);
+        this.#driver.runTurn();
+        return isSent;
+      },
+      getBacklogMs: () => party.getBacklogMs(),
+      requestPicture: () => postEvents([{ type: "pictureRequest" }]),
+      handleVideoFailure: () => postEvents([{ type: "videoFailure" }]),
+    });
+    this.methods.setVideo(this.#videoContent);
+  }
+
+  #stopMedia() {
+    this.#uplink?.close();
+    this.#uplink = undefined;
+    this.#audioDecoder?.discardMedia();
+  }
+}

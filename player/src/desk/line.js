@@ -1,0 +1,130 @@
+// An open desk's line: it rings, and the reporter accepts or declines.
+
+/** @import { CallStateEvent, PartyEvent } from "../call/messages.js" */
+/** @import { PartyWorker } from "../call/panel.js" */
+
+import { CallPanel, formatDuration } from "../call/panel.js";
+import { CallLog } from "./call-log.js";
+import { STATE_TEXTS } from "./states.js";
+
+/** The listener has ended in these states. */
+const FINAL_STATES = ["access-expired", "credential-revoked", "foreign", "failed"];
+
+export class Line {
+  /** @type {{ name: string, index: number, isAccepted: boolean, isDeclined: boolean } | undefined} */
+  #call;
+  #stateName = "connecting";
+  /** @type {Notification | undefined} */
+  #notification;
+  #log = new CallLog();
+  #getInviteName;
+
+  /**
+   * @param {PartyWorker} worker
+   * @param {(id: string) => string} getInviteName
+   */
+  constructor(worker, getInviteName) {
+    this.#getInviteName = getInviteName;
+    this.panel = new CallPanel(worker);
+    this.panel.onDeviceChange = () => this.#showState();
+    this.panel.onConnect = async () => {
+      const call = this.#call;
+      if (call && (await this.panel.prepareDevices()) && call === this.#call) {
+        worker.callMethod("acceptCall", call.index);
+      }
+    };
+    this.panel.onHangUp = () => {
+      if (this.#call) {
+        this.#call.isDeclined = !this.#call.isAccepted;
+      }
+      worker.callMethod("hangUp");
+    };
+    addEventListener("focus", () => {
+      this.#log.unseenCount = 0;
+      this.#updateTitle();
+    });
+  }
+
+  /** @param {PartyEvent[]} events */
+  handleEvents(events) {
+    for (const event of events) {
+      this.panel.handleEvent(event);
+      if (event.type === "incoming") {
+        this.#call = {
+          name: this.#getInviteName(event.invite),
+          index: event.callIndex,
+          isAccepted: false,
+          isDeclined: false,
+        };
+      } else if (event.type === "busyCaller") {
+        this.#log.recordBusyCaller(this.#getInviteName(event.invite));
+        this.#updateTitle();
+      } else if (event.type === "callState") {
+        this.#handleState(event);
+      }
+    }
+    this.panel.advancePlayback();
+  }
+
+  /** @param {CallStateEvent} state */
+  #handleState({ name, isEnded }) {
+    const call = this.#call;
+    this.#stateName = name;
+    this.#notification?.close();
+    if (isEnded) {
+      if (call) {
+        const duration = formatDuration(performance.now() - this.panel.connectionTime);
+        const outcome = name === "lost" ? `Cut off after ${duration}` : `Talked for ${duration}`;
+        const isMissed = !call.isAccepted && !call.isDeclined;
+        const messages = this.panel.chat.takeMessages();
+        this.#log.addEntry(call.name, call.isAccepted ? outcome : isMissed ? "Missed" : "Declined", isMissed, messages);
+      }
+      this.#call = undefined;
+      this.#log.clearBusyCallers();
+      this.panel.endCall();
+    } else if (call && name === "connected") {
+      call.isAccepted = true;
+    } else if (call && !call.isAccepted) {
+      this.panel.devices.audio?.playTone(name === "ringing" ? "ring" : undefined);
+      this.#notifyReporter();
+    }
+    this.#showState();
+  }
+
+  /** The system keeps notifications, so they have no name. */
+  #notifyReporter() {
+    if (this.#stateName === "ringing" && !document.hasFocus() && globalThis.Notification?.permission === "granted") {
+      try {
+        this.#notification = new Notification("A source is calling", { requireInteraction: true });
+        this.#notification.onclick = () => focus();
+      } catch {
+        // Android allows notifications only from a service worker.
+      }
+    }
+  }
+
+  #showState() {
+    const [name, call] = [this.#stateName, this.#call];
+    /** @type {typeof STATE_TEXTS} */
+    const callTexts = {
+      ringing: [`${call?.name} is calling`, "They do not hear or see you until you accept."],
+      connected: [`${call?.name}`, "Connected, and end-to-end encrypted."],
+    };
+    // The end of a call is followed at once by the line's next state.
+    const texts = callTexts[name] ?? STATE_TEXTS[name];
+    if (texts) {
+      const hangUp = call && (call.isAccepted ? "Hang up" : "Decline");
+      const connect = name === "ringing" ? "Accept" : "";
+      this.panel.showState(name, texts, { connect, hangUp, hasDevices: !FINAL_STATES.includes(name) });
+    }
+    this.#updateTitle();
+  }
+
+  /** The browser's history keeps titles, so they have no name. */
+  #updateTitle() {
+    const missedText = this.#log.unseenCount > 0 ? `(${this.#log.unseenCount}) ` : "";
+    const isOffline = !this.#call && this.#stateName !== "waiting";
+    document.title =
+      this.#stateName === "ringing" ? "☎ Incoming call" : `${missedText}Desk${isOffline ? " (offline)" : ""}`;
+  }
+}

@@ -1,0 +1,136 @@
+// Runs a client of a WebAssembly module in a worker: its timers and its tunnels. A worker's timers keep their rate in a
+// background tab, and a busy page cannot delay them.
+
+/** @import { TunnelEvent } from "./messages.js" */
+/** @import { Tunnel } from "./tunnels.js" */
+
+import { connector, openTunnel } from "./tunnels.js";
+
+/** A turn runs at least this often, which drives playback while the page's own timers are throttled. */
+const TICK_INTERVAL_MS = 25;
+/** The datagrams of one burst are processed before the client answers. */
+const BURST_DELAY_MS = 1;
+/** In these states no known relay is usable, so the site may list other relays or certificates. */
+export const STATES_WITHOUT_RELAY = ["reconnecting", "unreachable", "relays-full", "relays-refuse", "incompatible"];
+export const MANIFEST_REFRESH_INTERVAL_MS = 8000;
+export const HAS_WEB_TRANSPORT = typeof WebTransport === "function";
+
+/**
+ * @typedef {object} Client
+ * @property {(tunnel: number) => void} handleOpened
+ * @property {(tunnel: number) => void} handleClosed
+ * @property {(tunnel: number, message: Uint8Array) => void} handleMessage
+ * @property {() => number | undefined} advance
+ * @property {() => any} pollEvent
+ * @property {() => void} free
+ */
+
+/** @template {{ type: string }} Event */
+export class Driver {
+  /** Without ticks, only the client's own timers run. */
+  hasTicks = true;
+  /** @type {Client | undefined} */
+  #client;
+  /** @type {Map<number, Tunnel>} */
+  #tunnels = new Map();
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  #timer;
+  #timerDeadline = Infinity;
+  #handleEvents;
+
+  /** @param {(events: Event[]) => void} handleEvents Gets the events of each turn that concern no tunnel. */
+  constructor(handleEvents) {
+    this.#handleEvents = handleEvents;
+  }
+
+  /**
+   * Frees the previous client, and closes its tunnels.
+   * @param {Client} client
+   */
+  setClient(client) {
+    [...this.#tunnels.keys()].forEach((id) => this.#closeTunnel(id));
+    this.#client?.free();
+    this.#client = client;
+    this.hasTicks = true;
+    this.runTurn();
+  }
+
+  /** @param {number} delayMs */
+  scheduleTurn(delayMs) {
+    const deadline = performance.now() + delayMs;
+    if (deadline < this.#timerDeadline) {
+      clearTimeout(this.#timer);
+      this.#timerDeadline = deadline;
+      this.#timer = setTimeout(() => this.runTurn(), Math.ceil(delayMs));
+    }
+  }
+
+  runTurn() {
+    clearTimeout(this.#timer);
+    this.#timerDeadline = Infinity;
+    const client = this.#client;
+    if (!client) {
+      return;
+    }
+    connector.advance();
+    const timeoutMs = client.advance() ?? Infinity;
+    /** @type {Event[]} */
+    const events = [];
+    for (let event = client.pollEvent(); event; event = client.pollEvent()) {
+      if (event.type === "open" || event.type === "send" || event.type === "close") {
+        this.#handleTunnelEvent(client, event);
+      } else {
+        events.push(event);
+      }
+    }
+    if (events.some((event) => "data" in event)) {
+      connector.recordFrame();
+    }
+    this.#handleEvents(events);
+    this.scheduleTurn(this.hasTicks ? Math.min(timeoutMs, TICK_INTERVAL_MS) : timeoutMs);
+  }
+
+  /**
+   * @param {Client} client
+   * @param {TunnelEvent} event
+   */
+  #handleTunnelEvent(client, event) {
+    const id = event.tunnel;
+    if (event.type === "send") {
+      return this.#tunnels.get(id)?.send(event.message);
+    }
+    if (event.type === "close") {
+      return this.#closeTunnel(id);
+    }
+    // A closed tunnel may still report, after a later client has reused `id`.
+    const isCurrent = () => this.#tunnels.get(id) === tunnel;
+    const tunnel = openTunnel(event.url, event.certificateHashes, {
+      handleOpened: () => {
+        if (isCurrent()) {
+          client.handleOpened(id);
+          this.scheduleTurn(0);
+        }
+      },
+      handleMessage: (message) => {
+        if (isCurrent()) {
+          client.handleMessage(id, message);
+          this.scheduleTurn(BURST_DELAY_MS);
+        }
+      },
+      handleClosed: () => {
+        if (isCurrent()) {
+          this.#closeTunnel(id);
+          client.handleClosed(id);
+        }
+      },
+    });
+    this.#tunnels.set(id, tunnel);
+  }
+
+  /** @param {number} id */
+  #closeTunnel(id) {
+    const tunnel = this.#tunnels.get(id);
+    this.#tunnels.delete(id);
+    tunnel?.close();
+  }
+}

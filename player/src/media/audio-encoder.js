@@ -1,0 +1,88 @@
+// Encodes the capture worklet's packets as Opus at a constant rate, since varying sizes would reveal speech.
+
+import { SAMPLE_RATE } from "./jitter-buffer.js";
+
+const PACKET_DURATION_US = 20_000;
+export const MAX_AUDIO_BITRATE = 32_000;
+
+/**
+ * @param {number} bitrate
+ * @returns {AudioEncoderConfig}
+ */
+export function createAudioConfig(bitrate) {
+  const opus = { frameDuration: PACKET_DURATION_US, application: "voip", usedtx: false };
+  return { codec: "opus", sampleRate: SAMPLE_RATE, numberOfChannels: 1, bitrate, bitrateMode: "constant", opus };
+}
+
+/**
+ * Returns the bytes of `chunk`.
+ * @param {EncodedAudioChunk | EncodedVideoChunk} chunk
+ */
+export function copyChunk(chunk) {
+  const bytes = new Uint8Array(chunk.byteLength);
+  chunk.copyTo(bytes);
+  return bytes;
+}
+
+/** The audio of one call or broadcast. Its samples are the clock of all its tracks. */
+export class MicrophoneEncoder {
+  bitrate = MAX_AUDIO_BITRATE;
+  /** The timestamp of the next packet, and when that began. It leaves room for pictures that precede the first. */
+  #timestampUs = 1_000_000;
+  #packetStartMs = performance.now();
+  /**
+   * The timestamps of the packets in the encoder, whose own differ between browsers.
+   * @type {number[]}
+   */
+  #pendingTimestamps = [];
+  #encoder;
+  #port;
+
+  /**
+   * Starts the capture at `port`.
+   * @param {MessagePort} port
+   * @param {(timestampUs: number, packet: Uint8Array) => void} handlePacket
+   */
+  constructor(port, handlePacket) {
+    this.#encoder = new AudioEncoder({
+      output: (chunk) => handlePacket(this.#pendingTimestamps.shift() ?? chunk.timestamp, copyChunk(chunk)),
+      error: reportError,
+    });
+    this.#encoder.configure(createAudioConfig(this.bitrate));
+    this.#port = port;
+    port.onmessage = ({ data }) => this.#encodeSamples(data);
+    port.postMessage(true);
+  }
+
+  /** Returns the timestamp of what is captured now. */
+  getTimestampUs() {
+    return this.#timestampUs + Math.round((performance.now() - this.#packetStartMs) * 1000);
+  }
+
+  close() {
+    this.#port.postMessage(false);
+    this.#port.onmessage = () => {};
+    if (this.#encoder.state !== "closed") {
+      this.#encoder.close();
+    }
+  }
+
+  /** @param {Float32Array<ArrayBuffer>} data */
+  #encodeSamples(data) {
+    const format = "f32-planar";
+    const [timestamp, numberOfFrames] = [this.#timestampUs, data.length];
+    const audio = new AudioData({
+      format,
+      sampleRate: SAMPLE_RATE,
+      numberOfChannels: 1,
+      numberOfFrames,
+      timestamp,
+      data,
+    });
+    this.#pendingTimestamps.push(timestamp);
+    this.#encoder.encode(audio);
+    audio.close();
+    this.#timestampUs += PACKET_DURATION_US;
+    this.#packetStartMs = performance.now();
+  }
+}

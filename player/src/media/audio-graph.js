@@ -1,0 +1,99 @@
+// The page's audio: the microphone into the capture worklet, the playout worklet into the speaker, and signal tones.
+
+import { SAMPLE_RATE } from "./jitter-buffer.js";
+
+/** The level meter shows the range from this level to full scale. */
+const MIN_LEVEL_DB = -60;
+const TONE_GAIN = 0.15;
+/** Each is a period in seconds, and notes as a frequency, a start and a duration. */
+const TONES = {
+  ring: {
+    period: 2.5,
+    isRepeated: true,
+    notes: [
+      [659, 0, 0.25],
+      [784, 0.25, 0.25],
+      [659, 0.6, 0.25],
+      [784, 0.85, 0.4],
+    ],
+  },
+  ringback: { period: 4, isRepeated: true, notes: [[425, 0, 1]] },
+  connected: {
+    period: 0.3,
+    isRepeated: false,
+    notes: [
+      [523, 0, 0.12],
+      [784, 0.12, 0.18],
+    ],
+  },
+  ended: {
+    period: 0.3,
+    isRepeated: false,
+    notes: [
+      [523, 0, 0.12],
+      [392, 0.12, 0.18],
+    ],
+  },
+};
+
+export class AudioGraph {
+  /** @type {AudioContext & { setSinkId?(id: string): Promise<void> }} */
+  context = new AudioContext({ sampleRate: SAMPLE_RATE, latencyHint: "interactive" });
+  #input = new AnalyserNode(this.context, { fftSize: 1024, channelCount: 1, channelCountMode: "explicit" });
+  /** @type {MediaStreamAudioSourceNode | undefined} */
+  #microphone;
+  /** @type {AudioBufferSourceNode | undefined} */
+  #tone;
+
+  /** Starts the worklets, and returns their ports for the worker. */
+  async startWorklets() {
+    await this.context.audioWorklet.addModule(new URL("worklet.js", import.meta.url));
+    const capture = new AudioWorkletNode(this.context, "capture", { outputChannelCount: [1] });
+    const playout = new AudioWorkletNode(this.context, "playout", { numberOfInputs: 0, outputChannelCount: [1] });
+    // A browser may skip a node that leads nowhere. The capture's output is silent.
+    this.#input.connect(capture).connect(this.context.destination);
+    playout.connect(this.context.destination);
+    return { capturePort: capture.port, playoutPort: playout.port };
+  }
+
+  /** @param {MediaStreamTrack | undefined} track */
+  setMicrophone(track) {
+    if (track !== this.#microphone?.mediaStream.getTracks()[0]) {
+      this.#microphone?.disconnect();
+      this.#microphone = track && this.context.createMediaStreamSource(new MediaStream([track]));
+      this.#microphone?.connect(this.#input);
+    }
+  }
+
+  /** Returns the microphone's peak level, from 0 to 1. */
+  getLevel() {
+    const samples = new Float32Array(this.#input.fftSize);
+    this.#input.getFloatTimeDomainData(samples);
+    return Math.max(0, 1 - (20 * Math.log10(Math.max(0, ...samples))) / MIN_LEVEL_DB);
+  }
+
+  /**
+   * Replaces the current tone. A repeated one needs no timer, so it also plays in a background tab.
+   * @param {keyof TONES | undefined} name
+   */
+  playTone(name) {
+    this.#tone?.stop();
+    this.#tone = undefined;
+    if (!name) {
+      return;
+    }
+    const { period, isRepeated, notes } = TONES[name];
+    const buffer = new AudioBuffer({ length: period * SAMPLE_RATE, sampleRate: SAMPLE_RATE });
+    const samples = buffer.getChannelData(0);
+    for (const [frequency = 0, start = 0, duration = 0] of notes) {
+      for (let index = 0, length = duration * SAMPLE_RATE; index < length; index++) {
+        const envelope = Math.sin((Math.PI * index) / length) ** 0.25;
+        samples[Math.round(start * SAMPLE_RATE) + index] =
+          TONE_GAIN * envelope * Math.sin((2 * Math.PI * frequency * index) / SAMPLE_RATE);
+      }
+    }
+    this.#tone = new AudioBufferSourceNode(this.context, { buffer, loop: isRepeated });
+    this.#tone.connect(this.context.destination);
+    this.#tone.start();
+  }
+}

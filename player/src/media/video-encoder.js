@@ -1,0 +1,125 @@
+// Encodes pictures as H.264, which every receiver of MPEG-TS plays, at a size and a rate that fit the bitrate.
+
+import { copyChunk } from "./audio-encoder.js";
+
+/** Constrained Baseline at level 4, which allows 1080p. */
+const CODEC = "avc1.42e028";
+const MIN_BITRATE = 40_000;
+const MAX_BITRATE = 1_500_000;
+const KEYFRAME_INTERVAL_MS = 10_000;
+/** A keyframe costs as much as many other pictures, so a request for the next waits this long. */
+const MIN_KEYFRAME_INTERVAL_MS = 500;
+/** Some encoders restart with each configuration, so a higher bitrate applies only from this factor on. */
+const MIN_INCREASE_RATIO = 1.2;
+const MAX_QUEUED_COUNT = 2;
+
+/** The steps for each kind of content. A screen keeps its text readable, and gives up its frame rate instead. */
+const LADDERS = {
+  camera: [
+    { minBitrate: 0, maxPixelCount: 320 * 180, framerate: 15 },
+    { minBitrate: 160_000, maxPixelCount: 480 * 270, framerate: 30 },
+    { minBitrate: 400_000, maxPixelCount: 640 * 360, framerate: 30 },
+    { minBitrate: 1_000_000, maxPixelCount: 960 * 540, framerate: 30 },
+  ],
+  screen: [
+    { minBitrate: 0, maxPixelCount: 1280 * 720, framerate: 3 },
+    { minBitrate: 300_000, maxPixelCount: 1920 * 1080, framerate: 5 },
+    { minBitrate: 1_000_000, maxPixelCount: 1920 * 1080, framerate: 10 },
+  ],
+};
+
+/** @typedef {keyof LADDERS} Content */
+
+/**
+ * Returns the configuration for pictures of `width` × `height`.
+ * @param {Content} content
+ * @param {number} bitrate
+ * @param {number} width
+ * @param {number} height
+ * @returns {VideoEncoderConfig}
+ */
+export function createVideoConfig(content, bitrate, width, height) {
+  const { maxPixelCount = 0, framerate } = LADDERS[content].findLast(({ minBitrate }) => bitrate >= minBitrate) ?? {};
+  const scale = Math.min(1, Math.sqrt(maxPixelCount / (width * height)));
+  const scaleLength = (/** @type {number} */ length) => Math.max(16, 2 * Math.round((length * scale) / 2));
+  const size = { width: scaleLength(width), height: scaleLength(height) };
+  return { codec: CODEC, ...size, bitrate, framerate, latencyMode: "realtime", avc: { format: "annexb" } };
+}
+
+export class PictureEncoder {
+  /** @type {VideoEncoderConfig | undefined} */
+  config;
+  #bitrate = MIN_BITRATE;
+  #lastKeyframeMs = -Infinity;
+  #isKeyframeRequested = false;
+  #lastTimestampUs = -Infinity;
+  #content;
+  #encoder;
+
+  /**
+   * @param {Content} content
+   * @param {(timestampUs: number, isKeyframe: boolean, picture: Uint8Array) => void} handlePicture
+   * @param {() => void} handleFailure
+   */
+  constructor(content, handlePicture, handleFailure) {
+    this.#content = content;
+    this.#encoder = new VideoEncoder({
+      output: (chunk) => handlePicture(chunk.timestamp, chunk.type === "key", copyChunk(chunk)),
+      error: handleFailure,
+    });
+  }
+
+  get pictureIntervalMs() {
+    return 1000 / (this.config?.framerate ?? 30);
+  }
+
+  get isBusy() {
+    return this.#encoder.encodeQueueSize >= MAX_QUEUED_COUNT;
+  }
+
+  /** @param {number} bitrate */
+  setBitrate(bitrate) {
+    const limited = Math.round(Math.max(MIN_BITRATE, Math.min(bitrate, MAX_BITRATE)));
+    if (limited < this.#bitrate || limited >= Math.min(this.#bitrate * MIN_INCREASE_RATIO, MAX_BITRATE)) {
+      this.#bitrate = limited;
+    }
+  }
+
+  requestKeyframe() {
+    this.#isKeyframeRequested = true;
+  }
+
+  /**
+   * @param {VideoFrame} frame It stays open.
+   * @param {number} timestampUs
+   */
+  encodePicture(frame, timestampUs) {
+    if (this.#encoder.state === "closed") {
+      return;
+    }
+    const config = createVideoConfig(this.#content, this.#bitrate, frame.displayWidth, frame.displayHeight);
+    const isResized = config.width !== this.config?.width || config.height !== this.config.height;
+    if (JSON.stringify(config) !== JSON.stringify(this.config)) {
+      this.#encoder.configure((this.config = config));
+    }
+    const intervalMs = this.#isKeyframeRequested ? MIN_KEYFRAME_INTERVAL_MS : KEYFRAME_INTERVAL_MS;
+    const keyFrame = isResized || performance.now() >= this.#lastKeyframeMs + intervalMs;
+    if (keyFrame) {
+      [this.#lastKeyframeMs, this.#isKeyframeRequested] = [performance.now(), false];
+    }
+    // The audio clock can step back by its jitter.
+    this.#lastTimestampUs = Math.max(timestampUs, this.#lastTimestampUs + 1000);
+    const stamped = new VideoFrame(frame, {
+      timestamp: this.#lastTimestampUs,
+      duration: this.pictureIntervalMs * 1000,
+    });
+    this.#encoder.encode(stamped, { keyFrame });
+    stamped.close();
+  }
+
+  close() {
+    if (this.#encoder.state !== "closed") {
+      this.#encoder.close();
+    }
+  }
+}

@@ -1,0 +1,174 @@
+// The pages of a source and of a reporter, in browsers with fake devices.
+
+import { execFile } from "node:child_process";
+import { mkdtemp, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { promisify } from "node:util";
+
+import { firefox } from "playwright-core";
+
+import { PlayerPage, findProgram, launchBrowser } from "./browser.js";
+import { Cluster, TIMEOUT_MS, waitUntil } from "./cluster.js";
+
+/** @import { TestContext } from "node:test" */
+/** @import { Browser } from "playwright-core" */
+/** @import { statistics } from "../src/call/panel.js" */
+
+export const PASSPHRASE = "correct horse";
+export const PHONE = { viewport: { width: 360, height: 720 } };
+export const LAPTOP = { viewport: { width: 1200, height: 800 } };
+/** What each party's devices give. No signal tone of the pages is near these frequencies. */
+export const SOURCE = { toneHz: 1200, left: "red", right: "blue", colors: "rb" };
+export const REPORTER = { toneHz: 1700, left: "lime", right: "red", colors: "gr" };
+
+/**
+ * Returns ffmpeg's inputs for the sound and the picture of `party`. The tone pulses, or it would be suppressed as noise.
+ * @param {typeof SOURCE} party
+ */
+export function formatInputs({ toneHz, left, right }, noiseLevel = 0) {
+  return {
+    audio: `-f lavfi -i sine=${toneHz}:r=48000,tremolo=f=3:d=1,volume=4`,
+    video: `-f lavfi -i color=${left}:320x360:r=30,pad=640:360:color=${right},noise=alls=${noiseLevel}:allf=t`,
+  };
+}
+
+/**
+ * Starts a Chromium whose microphone and camera are those of `party`, and which grants every permission.
+ * @param {typeof SOURCE} party
+ * @param {number} noiseLevel Makes the video fill its bitrate.
+ */
+export async function launchChromium(party, noiseLevel = 0) {
+  const directory = await mkdtemp(join(tmpdir(), "blindrelay-devices-"));
+  const { audio, video } = formatInputs(party, noiseLevel);
+  const args = `-loglevel error ${audio} ${video} -map 0 -t 1 microphone.wav -map 1 -t 1 -pix_fmt yuv420p camera.y4m`;
+  await promisify(execFile)("ffmpeg", args.split(" "), { cwd: directory });
+  const browser = await launchBrowser(
+    "--use-fake-ui-for-media-stream",
+    "--use-fake-device-for-media-stream",
+    `--use-file-for-fake-audio-capture=${directory}/microphone.wav`,
+    `--use-file-for-fake-video-capture=${directory}/camera.y4m`,
+  );
+  return browser.on("disconnected", () => rm(directory, { recursive: true }));
+}
+
+/**
+ * Starts Firefox. Its microphone gives a steady tone of `toneHz`, and its camera one changing color.
+ * @param {number} toneHz
+ */
+export function launchFirefox(toneHz) {
+  const firefoxUserPrefs = {
+    "media.navigator.streams.fake": true,
+    "media.navigator.permission.disabled": true,
+    "media.navigator.audio.fake_frequency": toneHz,
+  };
+  const executablePath = findProgram("firefox-esr", "FIREFOX");
+  return firefox.launch({ channel: "moz-firefox", executablePath, firefoxUserPrefs, timeout: TIMEOUT_MS });
+}
+
+/**
+ * Returns a cluster with the two sites, which stops after the test.
+ * @param {TestContext} context
+ * @param {Parameters<Cluster["start"]>} args
+ */
+export async function startCallCluster(context, ...args) {
+  const cluster = new Cluster();
+  context.after(() => cluster.stop());
+  await cluster.start(...args);
+  await cluster.startCallSites();
+  return cluster;
+}
+
+export class CallPage extends PlayerPage {
+  headingSelector = "#gate:not([hidden]) h2, #call:not([hidden]) #heading";
+
+  /**
+   * Sets up a desk with the reporter's credential of `cluster`, and waits until it listens.
+   * @param {Browser} browser
+   * @param {Cluster} cluster
+   */
+  static async openDesk(browser, cluster) {
+    const desk = await CallPage.open(browser, cluster.deskUrl, LAPTOP);
+    desk.page.on("dialog", (dialog) => dialog.accept(dialog.type() === "prompt" ? "Renamed" : undefined));
+    await desk.setUpDesk(join(cluster.directory, "reporter.key"), PASSPHRASE);
+    await desk.waitForState("waiting", "Ready for calls");
+    return desk;
+  }
+
+  /**
+   * @param {string} credentialPath
+   * @param {string} passphrase
+   */
+  async setUpDesk(credentialPath, passphrase) {
+    await this.waitForState("set-up", "Set up your desk");
+    await this.page.setInputFiles("#credential", credentialPath);
+    await this.page.fill("#passphrase", passphrase);
+    await this.page.fill("#repetition", passphrase);
+    await this.pressButton("Open the desk");
+  }
+
+  /**
+   * Presses the button that a screen reader announces as `name`.
+   * @param {string} name
+   */
+  pressButton(name) {
+    return this.page.getByRole("button", { name, exact: true }).click();
+  }
+
+  /**
+   * Returns the link of a new invite of this desk.
+   * @param {string} name
+   */
+  async createLink(name) {
+    await this.page.fill("#invite-name", name);
+    await this.pressButton("Create link");
+    await this.waitForText("#link-name", name);
+    return this.page.inputValue("#link");
+  }
+
+  /**
+   * Calls from this source's page, and accepts at `desk`, which knows the source as `name`.
+   * @param {CallPage} desk
+   * @param {string} name
+   */
+  async connectCall(desk, name, label = "Call") {
+    await this.pressButton(label);
+    await desk.waitForState("ringing", `${name} is calling`);
+    await desk.pressButton("Accept");
+    await Promise.all([this.waitForState("connected", "Connected"), desk.waitForState("connected", name)]);
+  }
+
+  /**
+   * @param {string} selector
+   * @param {string} expected A part of the element's text.
+   */
+  async waitForText(selector, expected) {
+    await waitUntil(
+      () => this.page.innerText(selector),
+      (text) => text.includes(expected),
+    );
+  }
+
+  /** @param {string} expected As in `getPicture`. */
+  async waitForColors(expected) {
+    await this.page.waitForSelector("#picture");
+    await waitUntil(
+      () => this.getPicture(),
+      ({ colors }) => colors === expected,
+    );
+  }
+
+  /** Waits until the output has been silent for 1 s. */
+  async waitForSilence() {
+    let soundTime = performance.now();
+    await waitUntil(
+      async () => (soundTime = (await this.getTone()) ? performance.now() : soundTime),
+      () => performance.now() > soundTime + 1000,
+    );
+  }
+
+  /** @returns {Promise<typeof statistics>} */
+  getCallStatistics() {
+    return this.page.evaluate(async (path) => (await import(location.origin + path)).statistics, "/call/panel.js");
+  }
+}

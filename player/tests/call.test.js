@@ -1,0 +1,191 @@
+// Calls between the built pages and the command, against real processes. No test asserts a duration.
+
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { randomBytes } from "node:crypto";
+import { readFile } from "node:fs/promises";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { promisify } from "node:util";
+
+import {
+  CallPage,
+  LAPTOP,
+  PHONE,
+  REPORTER,
+  SOURCE,
+  formatInputs,
+  launchChromium,
+  startCallCluster,
+} from "./call-page.js";
+import { BINARY, PLAYER_DIRECTORY, Process, waitUntil } from "./cluster.js";
+
+/** @import { TestContext } from "node:test" */
+
+const [sourceBrowser, reporterBrowser] = await Promise.all([launchChromium(SOURCE), launchChromium(REPORTER)]);
+after(() => Promise.all([sourceBrowser.close(), reporterBrowser.close()]));
+
+/**
+ * Closes `page` after the test, which fails if a script has thrown.
+ * @param {TestContext} context
+ * @param {CallPage} page
+ */
+function closeLater(context, page) {
+  context.after(async () => {
+    await page.page.close();
+    assert.deepEqual(page.errors, []);
+  });
+  return page;
+}
+
+/**
+ * Returns what ffmpeg decodes of `path` with the output options `args`.
+ * @param {string} path
+ * @param {string} args
+ */
+async function decodeFile(path, args) {
+  const options = { encoding: /** @type {const} */ ("buffer"), maxBuffer: 1 << 28 };
+  return (await promisify(execFile)("ffmpeg", `-loglevel error -i ${path} ${args} -`.split(" "), options)).stdout;
+}
+
+test("a link calls the command, and each side gets the other's sound and picture", async (context) => {
+  const cluster = await startCallCluster(context, 1);
+  const link = (await cluster.runCommand(`invite create ada --link ${cluster.callUrl}`)).trim();
+  const source = closeLater(context, await CallPage.open(sourceBrowser, link, PHONE));
+  await source.waitForState("ready", "Call the reporter");
+  assert.equal(source.page.url(), cluster.callUrl);
+  await source.pressButton("Check microphone");
+  await source.page.waitForFunction(() => Number(document.querySelector("meter")?.value) > 0.3);
+  await source.pressButton("Turn on camera");
+  await source.pressButton("Call");
+  await source.waitForState("absent", "The reporter is offline");
+
+  const { audio, video } = formatInputs(REPORTER);
+  const encoder = `ffmpeg -loglevel error -re ${audio} -re ${video} -c:v libx264 -preset ultrafast -tune zerolatency -g 30 \
+    -pix_fmt yuv420p -c:a libopus -b:a 32k -pes_payload_size 0 -muxdelay 0 -f mpegts -`;
+  const path = join(cluster.directory, "received.ts");
+  const script = `exec "$0" call listen --input-command "$1" --output - > ${path}`;
+  const listener = new Process("sh", ["-c", script, BINARY, encoder], cluster.directory);
+  context.after(() => listener.stopProcess());
+  await source.waitForState("connected", "Connected");
+  await listener.waitForOutput(await source.page.innerText("#safety-code"));
+  await source.waitForTone(REPORTER.toneHz);
+  await source.waitForColors(REPORTER.colors);
+  await waitUntil(
+    () => source.getCallStatistics(),
+    ({ playout }) => playout.playedMs > 3000,
+  );
+  await source.pressButton("Hang up");
+  await source.waitForState("hung-up", "The call has ended");
+  await listener.waitForOutput("hung up");
+  await listener.stopProcess("SIGINT");
+
+  const [leftRed = 0, , leftBlue = 0, rightRed = 0, , rightBlue = 0] = await decodeFile(
+    path,
+    "-frames 1 -vf format=rgb24,scale=2:1 -f rawvideo",
+  );
+  assert.ok(leftRed > leftBlue + 100 && rightBlue > rightRed + 100, `${[leftRed, leftBlue, rightRed, rightBlue]}`);
+  const measurePower = async (/** @type {number} */ frequency) => {
+    const bytes = await decodeFile(path, `-af bandpass=${frequency}:t=h:w=50 -f f32le`);
+    return new Float32Array(new Uint8Array(bytes).buffer).reduce((sum, sample) => sum + sample * sample, 0);
+  };
+  assert.ok((await measurePower(SOURCE.toneHz)) > 1 + 10 * (await measurePower(REPORTER.toneHz)));
+
+  const getStoredCount = async () => localStorage.length + sessionStorage.length + (await indexedDB.databases()).length;
+  assert.equal(await source.page.evaluate(getStoredCount), 0);
+  assert.ok(source.requestedUrls.every((url) => url.startsWith(cluster.callUrl)));
+  assert.ok(cluster.siteRequests.every((request) => !request.includes("blindrelay-invite")));
+});
+
+test("two pages talk, mute, share, write and send a file, through the loss of their relay", async (context) => {
+  const cluster = await startCallCluster(context, 2);
+  const desk = closeLater(context, await CallPage.openDesk(reporterBrowser, cluster));
+  const source = closeLater(context, await CallPage.open(sourceBrowser, await desk.createLink("<b>Ada</b>"), LAPTOP));
+  await source.waitForState("ready", "Call the reporter");
+  await source.pressButton("Turn on camera");
+  await desk.setHidden(true);
+  await source.pressButton("Call");
+  await source.waitForState("ringing", "Ringing");
+  await desk.waitForTone(784);
+  await desk.setHidden(false);
+  await desk.waitForState("ringing", "<b>Ada</b> is calling");
+  const { receivedPictureCount, playout } = await desk.getCallStatistics();
+  assert.deepEqual([receivedPictureCount, playout.playedMs], [0, 0]);
+  await desk.pressButton("Accept");
+  await Promise.all([
+    source.waitForTone(REPORTER.toneHz),
+    desk.waitForTone(SOURCE.toneHz),
+    desk.waitForColors(SOURCE.colors),
+  ]);
+  assert.match(await source.page.innerText("#safety-code"), /^(\d{5} ){3}\d{5}$/);
+  assert.equal(await source.page.innerText("#safety-code"), await desk.page.innerText("#safety-code"));
+  assert.equal((await source.getCallStatistics()).receivedPictureCount, 0);
+  await desk.pressButton("Turn on camera");
+  await source.waitForColors(REPORTER.colors);
+
+  await source.page.fill("#chat-text", "<img src=x> héllo");
+  await source.page.keyboard.press("Enter");
+  await desk.waitForText("#messages", "<img src=x> héllo");
+  await source.waitForText("#messages", "Delivered");
+  const buffer = randomBytes(17_000);
+  await source.page.setInputFiles("#attachment", { name: "memo.html", mimeType: "text/html", buffer });
+  await desk.pressButton("Receive");
+
+  const { relay } = await source.getCallStatistics();
+  await cluster.relays.find(({ port }) => relay.endsWith(`:${port}`))?.process?.stopProcess();
+  await waitUntil(
+    () => source.getCallStatistics(),
+    (statistics) => statistics.relay !== relay,
+  );
+  const [download] = await Promise.all([
+    desk.page.waitForEvent("download"),
+    desk.page.getByRole("link", { name: "Save" }).click(),
+  ]);
+  assert.equal(download.suggestedFilename(), "memo.html");
+  assert.ok(buffer.equals(await readFile(await download.path())));
+  await source.waitForText("#messages .file", "Delivered");
+  await Promise.all([source.waitForState("connected", "Connected"), desk.waitForState("connected", "<b>Ada</b>")]);
+
+  await source.pressButton("Mute");
+  await desk.waitForSilence();
+  await source.pressButton("Unmute");
+  await desk.waitForTone(SOURCE.toneHz);
+  await source.pressButton("Turn off camera");
+  await desk.page.waitForSelector("#picture", { state: "hidden" });
+  await source.pressButton("Share screen");
+  await desk.page.waitForSelector("#picture");
+  assert.notEqual((await desk.getPicture()).colors, SOURCE.colors);
+  await source.setHidden(true);
+  const { decodedPictureCount } = await desk.getCallStatistics();
+  await waitUntil(
+    () => desk.getCallStatistics(),
+    (statistics) => statistics.decodedPictureCount > decodedPictureCount + 5,
+  );
+  await source.setHidden(false);
+
+  await desk.page.setInputFiles("#attachment", { name: "unwanted.txt", mimeType: "text/plain", buffer });
+  await source.waitForText("#messages", "unwanted.txt");
+  await desk.pressButton("Hang up");
+  await source.waitForState("hung-up", "The call has ended");
+  await source.waitForText("#messages", "Failed: the call ended");
+  assert.equal(await source.page.isVisible("#preview"), false);
+  await desk.waitForState("waiting", "Ready for calls");
+  await desk.waitForText("#call-list", "Talked for");
+  assert.equal(await desk.page.isVisible("#chat"), false);
+});
+
+test("the two links of `dev` make a call without UDP", async (context) => {
+  const dev = new Process(BINARY, ["dev", "--json", "--relays", "2", "--player", PLAYER_DIRECTORY], ".");
+  context.after(() => dev.stopProcess("SIGINT"));
+  await dev.waitForOutput("desk_link");
+  const result = JSON.parse(String(dev.output.split("\n").find((line) => line.includes("desk_link"))));
+  const desk = closeLater(context, await CallPage.open(reporterBrowser, result.desk_link, PHONE));
+  await desk.waitForState("demo", "A desk for a trial");
+  await desk.pressButton("Open the desk");
+  const source = closeLater(context, await CallPage.open(sourceBrowser, result.call_link, PHONE));
+  await source.connectCall(desk, "source");
+  await Promise.all([source.pressButton("Turn on camera"), desk.pressButton("Turn on camera")]);
+  await Promise.all([source.waitForTone(REPORTER.toneHz), desk.waitForTone(SOURCE.toneHz)]);
+  await Promise.all([source.waitForColors(REPORTER.colors), desk.waitForColors(SOURCE.colors)]);
+  await source.waitForText("#connection", "over TCP");
+});

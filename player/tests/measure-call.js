@@ -1,0 +1,192 @@
+// Measures a call between two pages, each behind an impaired path to the relays. It prints one line of JSON.
+//
+//   node tests/measure-call.js [--loss PERCENT] [--round-trip MS] [--uplink KBPS] [--seconds COUNT] [--firefox]
+//     [--video] [--file MEGABYTES] [--kill-relay]
+//
+// The figures are for the direction from the source, which alone sends video and the file.
+
+import { randomBytes } from "node:crypto";
+import { writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { parseArgs } from "node:util";
+
+import { CallPage, REPORTER, SOURCE, launchChromium, launchFirefox } from "./call-page.js";
+import { Cluster } from "./cluster.js";
+import { ImpairedPath } from "./path.js";
+
+/** The encoder and the jitter buffer adapt in this time. */
+const WARM_UP_MS = 12_000;
+const AUDIO_DEADLINE_MS = 400;
+const PACKET_DURATION_MS = 20;
+/** As in WebRTC's statistics, a picture is frozen if it stays this much longer than the mean, and three times as long. */
+const FREEZE_MARGIN_MS = 150;
+
+const { values: options } = parseArgs({
+  options: {
+    loss: { type: "string", default: "0" },
+    "round-trip": { type: "string", default: "40" },
+    uplink: { type: "string", default: "Infinity" },
+    seconds: { type: "string", default: "30" },
+    file: { type: "string" },
+    firefox: { type: "boolean" },
+    video: { type: "boolean" },
+    "kill-relay": { type: "boolean" },
+  },
+});
+
+/** @typedef {[kind: string, time: number, timestampMs: number, length: number]} Record */
+
+/** Runs in a page and in its worker: reports when media passes the codecs, the jitter buffer and the canvas. */
+function installProbes() {
+  const channel = new BroadcastChannel("probes");
+  const report = (/** @type {string} */ kind, timestampMs = 0, length = 0) =>
+    channel.postMessage([kind, Date.now(), timestampMs, length]);
+  /** @type {(type: any, name: string, handleCall: (value: any) => unknown) => void} */
+  const observeMethod = ({ prototype }, name, handleCall) => {
+    const method = prototype[name];
+    prototype[name] = function (/** @type {unknown[]} */ ...args) {
+      handleCall(args[0]);
+      return method.apply(this, args);
+    };
+  };
+  observeMethod(AudioEncoder, "encode", (audio) => report("captured", audio.timestamp / 1000));
+  observeMethod(AudioDecoder, "decode", (chunk) => chunk.byteLength > 1 && report("arrived", chunk.timestamp / 1000));
+  observeMethod(VideoDecoder, "decode", (chunk) => report("picture", 0, chunk.byteLength));
+  if (globalThis.document) {
+    observeMethod(CanvasRenderingContext2D, "drawImage", () => report("shown"));
+    /** @type {unknown[]} */
+    const records = [];
+    Object.assign(window, {
+      records,
+      probes: Object.assign(new BroadcastChannel("probes"), {
+        onmessage: (/** @type {MessageEvent} */ { data }) => records.push(data),
+      }),
+    });
+  } else {
+    const post = postMessage;
+    globalThis.postMessage = (/** @type {any} */ message, /** @type {any} */ options) => {
+      const [event] = message.events ?? [];
+      if (event?.type === "playout") {
+        report("played", event.positionMs);
+      }
+      post(message, options);
+    };
+  }
+}
+
+/**
+ * @param {number[]} values
+ * @param {number} share
+ */
+function getQuantile(values, share) {
+  return Math.round(values.toSorted((a, b) => a - b)[Math.floor((values.length - 1) * share)] ?? NaN);
+}
+
+/** @param {number[]} times */
+function listIntervals(times) {
+  return times.slice(1).map((time, index) => time - Number(times[index]));
+}
+
+const [cluster, path] = [new Cluster(), new ImpairedPath()];
+const browsers = await Promise.all([
+  options.firefox ? launchFirefox(SOURCE.toneHz) : launchChromium(SOURCE, 30),
+  launchChromium(REPORTER),
+]);
+try {
+  path.oneWayDelayMs = Number(options["round-trip"]) / 2;
+  await path.startCluster(cluster, 2);
+  await cluster.startCallSites();
+  cluster.workerSuffix = `(${installProbes})();`;
+  const desk = await CallPage.openDesk(browsers[1], cluster);
+  Object.assign(path, { lossPercent: Number(options.loss), uplinkKbps: Number(options.uplink) });
+  const source = await CallPage.open(browsers[0], await desk.createLink("Ada"));
+  await Promise.all([source, desk].map(({ page }) => page.evaluate(installProbes)));
+  await source.waitForState("ready", "Call the reporter");
+  await Promise.all([source.pressButton("Check microphone"), desk.pressButton("Check microphone")]);
+  if (options.video) {
+    await source.pressButton("Turn on camera");
+  }
+  const dialTime = Date.now();
+  await source.pressButton("Call");
+  await desk.waitForState("ringing", "Ada is calling");
+  const answerTime = Date.now();
+  await desk.pressButton("Accept");
+  await sleep(WARM_UP_MS);
+
+  const [start, startByteCount, { playout: startPlayout }] = [
+    Date.now(),
+    path.byteCounts.uplink,
+    await desk.getCallStatistics(),
+  ];
+  if (options.file) {
+    await writeFile(join(cluster.directory, "file"), randomBytes(Number(options.file) * 1e6));
+    await source.page.setInputFiles("#attachment", join(cluster.directory, "file"));
+    await desk.pressButton("Receive");
+  }
+  if (options["kill-relay"]) {
+    const { relay: address } = await source.getCallStatistics();
+    const relay = cluster.relays.find(({ port }) => address.endsWith(`:${port}`));
+    await Promise.all([relay?.process?.stopProcess(), relay?.gateway?.stopProcess()]);
+  }
+  const isSaved = await desk.page
+    .waitForSelector("a[download]", { timeout: Number(options.seconds) * 1000 })
+    .then(Boolean, () => false);
+  const [end, byteCount, { playout }] = [Date.now(), path.byteCounts.uplink, await desk.getCallStatistics()];
+  const fileLength = isSaved
+    ? Number(options.file) * 1e6
+    : await desk.page.evaluate(() => document.querySelector("progress")?.value);
+  await sleep(AUDIO_DEADLINE_MS);
+
+  const [sent = [], received = []] = await Promise.all(
+    [source, desk].map(({ page }) => page.evaluate(() => /** @type {Record[]} */ (Reflect.get(window, "records")))),
+  );
+  const selectRecords = (/** @type {Record[]} */ records, /** @type {string} */ expected, until = end) =>
+    records.filter(([kind, time]) => kind === expected && time >= start && time < until);
+  // A packet's first sample precedes its capture by the packet's duration.
+  const captureTimes = new Map(
+    selectRecords(sent, "captured").map(([, time, timestamp]) => [timestamp, time - PACKET_DURATION_MS]),
+  );
+  const arrivals = selectRecords(received, "arrived", Infinity);
+  const timelyCount = arrivals.filter(
+    ([, time, timestamp]) => time - Number(captureTimes.get(timestamp)) <= AUDIO_DEADLINE_MS,
+  ).length;
+  const playoutDelays = selectRecords(received, "played")
+    .map(
+      ([, time, position]) =>
+        time - Number(captureTimes.get(position - (position % PACKET_DURATION_MS))) - (position % PACKET_DURATION_MS),
+    )
+    .filter(Number.isFinite);
+  const pictureIntervals = listIntervals([start, ...selectRecords(received, "shown").map(([, time]) => time), end]);
+  const meanInterval = (end - start) / pictureIntervals.length;
+  const freezes = pictureIntervals.filter(
+    (interval) => interval >= Math.max(3 * meanInterval, meanInterval + FREEZE_MARGIN_MS),
+  );
+  const sum = (/** @type {number[]} */ values) => values.reduce((total, value) => total + value, 0);
+  const formatPercent = (/** @type {number} */ share) => Number((100 * share).toFixed(2));
+  const getKbps = (/** @type {number} */ length) => Math.round((8 * length) / (end - start));
+  const findFirstArrival = (/** @type {Record[]} */ records) =>
+    Number(records.find(([kind]) => kind === "arrived")?.[1]);
+  const result = {
+    ringAfterMs: answerTime - dialTime,
+    soundAfterAnswerMs: Math.max(findFirstArrival(sent), findFirstArrival(received)) - answerTime,
+    meanUplinkKbps: getKbps((byteCount - startByteCount) / 2),
+    missingAudioPercent: formatPercent(1 - timelyCount / captureTimes.size),
+    concealedPercent: formatPercent(
+      (playout.concealedMs - startPlayout.concealedMs) / (playout.playedMs - startPlayout.playedMs),
+    ),
+    playoutDelayMs: [0.5, 0.95].map((share) => getQuantile(playoutDelays, share)),
+    maxAudioGapMs: Math.max(...listIntervals([start, ...arrivals.map(([, time]) => time)])),
+    ...(options.video && {
+      estimateKbps: Math.round((await source.getCallStatistics()).bitsPerSecond / 1000),
+      videoKbps: getKbps(sum(selectRecords(received, "picture").map(([, , , length]) => length))),
+      picturesPerSecond: Math.round(1000 / meanInterval),
+      frozenPercent: pictureIntervals.length > 1 ? formatPercent(sum(freezes) / (end - start)) : 100,
+    }),
+    ...(options.file && { fileKbps: getKbps(Number(fileLength)) }),
+    errors: [...source.errors, ...desk.errors],
+  };
+  console.log(JSON.stringify(result));
+} finally {
+  await Promise.all([...browsers.map((browser) => browser.close()), cluster.stop()]);
+}
