@@ -26,3 +26,6 @@ both the lease and the highest serial that the service has recorded as its own. 
 for it, so on a completely full roster it cannot store the shared removal bound, and a lapse fails with an error.
 
 The registers of a member are `H("blindrelay member event", subscriber, field)`: the latest activation, lapse, applied lapse and replacement, the lease's end, and the highest own serial.
+
+**Tests.** The first one delivered repeated and reordered events at two instances while processes were killed. It passed with the lease removed, and with the second check removed: random timing did not hit
+windows of a few milliseconds. `membership::interleavings` pauses one request after each of its steps in turn, and fails for both mutations.

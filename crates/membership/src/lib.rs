@@ -11,7 +11,7 @@ mod tokens;
 
 pub use self::api::{Service, create_router};
 pub use self::error::{ApiError, ErrorCode};
-pub use self::members::Members;
+pub use self::members::{Member, Members, Outcome};
 pub use self::record::{EventTime, Status};
 pub use self::server::serve_connections;
 pub use self::tokens::{TokenError, Tokens};

@@ -20,8 +20,11 @@ const LEASE_DURATION_S: u32 = 2;
 /// What follows from a member's newest event.
 #[derive(Debug)]
 pub enum Outcome {
+    /// The roster has no record of the member.
     Unknown,
+    /// Every link is void.
     Lapsed,
+    /// The member's ticket.
     Active(Box<TicketFile>),
 }
 
@@ -43,7 +46,8 @@ impl Members {
         &self.admin
     }
 
-    pub(crate) fn get_member<'a>(&'a self, name: &'a str) -> Result<Member<'a>, AdminError> {
+    /// Returns the member with the address `name`.
+    pub fn get_member<'a>(&'a self, name: &'a str) -> Result<Member<'a>, AdminError> {
         let id = self.admin.list_pseudonyms(name)?[0];
         Ok(Member { admin: &self.admin, channel: self.channel, ticket_expiry: self.ticket_expiry, name, id })
     }
@@ -59,6 +63,7 @@ pub struct Member<'a> {
 }
 
 impl Member<'_> {
+    /// Records an event of `time`, and makes the tickets match the newest.
     pub async fn set_status(&self, status: Status, time: EventTime) -> Result<Outcome, AdminError> {
         let field = if status == Status::Active { Field::Activation } else { Field::Lapse };
         self.raise_fields(&[(field, time)]).await?;

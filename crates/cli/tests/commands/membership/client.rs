@@ -3,6 +3,8 @@
 use std::io::{self, Read, Write};
 use std::net::{Ipv4Addr, TcpStream};
 
+use blindrelay_client::admin::Admin;
+use blindrelay_client::store::{CredentialFile, ManifestFile, Record};
 use serde_json::{Value, json};
 
 use crate::support::{Cluster, Port, Process, TIMEOUT, Workspace};
@@ -15,6 +17,11 @@ pub fn start_cluster(roster_count: usize) -> Cluster {
     cluster.run_command("credential create membership --channel news");
     cluster.write_file("membership.tokens", format!("\u{feff}{TOKEN}\r\n"));
     cluster
+}
+
+pub fn connect_admin(workspace: &Workspace, credential_name: &str) -> Admin {
+    let trust = ManifestFile::load(workspace.get_path("manifest")).unwrap().to_trust(blindrelay_net::get_now().wall);
+    Admin::start(CredentialFile::load(workspace.get_path(credential_name)).unwrap(), trust.unwrap()).unwrap()
 }
 
 pub struct Instance {

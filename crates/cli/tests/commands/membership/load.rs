@@ -6,12 +6,11 @@ use std::collections::BTreeMap;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use blindrelay_client::admin::Admin;
-use blindrelay_client::store::{CredentialFile, ManifestFile, Record, TicketFile};
+use blindrelay_client::store::{Record, TicketFile};
 use blindrelay_proto::Entropy;
 use serde_json::{Value, json};
 
-use super::client::{Instance, extract_link, is_link_admitted, post_json, start_cluster};
+use super::client::{Instance, connect_admin, extract_link, is_link_admitted, post_json, start_cluster};
 use crate::support::{Cluster, TIMEOUT};
 
 const FAULT_INTERVAL: Duration = Duration::from_secs(3);
@@ -113,10 +112,8 @@ fn list_expectations(deliveries: &[Delivery]) -> Vec<(&str, bool)> {
 fn check_links(cluster: &Cluster, expectations: &[(&str, bool)]) {
     let parse_ticket = |(link, _): &(&str, bool)| TicketFile::from_text(link).unwrap().ticket.get_unverified().clone();
     let tickets = Vec::from_iter(expectations.iter().map(parse_ticket));
-    let credential = CredentialFile::load(cluster.get_path("administrator.key")).unwrap();
-    let trust = ManifestFile::load(cluster.get_path("manifest")).unwrap().to_trust(blindrelay_net::get_now().wall);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-    let admin = Admin::start(credential, trust.unwrap()).unwrap();
+    let admin = connect_admin(cluster, "administrator.key");
     let ids = tickets.iter().map(|ticket| ticket.subscriber).collect();
     let registers = runtime.block_on(admin.read_registers(tickets[0].channel, ids)).unwrap();
     for ((ticket, register), (_, must_play)) in tickets.iter().zip(registers).zip(expectations) {

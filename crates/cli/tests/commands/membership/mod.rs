@@ -1,6 +1,7 @@
 //! `membership serve`, with real publishers and viewers.
 
 mod client;
+mod interleavings;
 mod load;
 
 use blindrelay_net::get_now;
