@@ -6,6 +6,9 @@ use rustls::ServerConfig;
 use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::server::ResolvesServerCert;
 
+/// The protocol that an ACME authority offers to validate a name (RFC 8737).
+pub const ACME_ALPN: &[u8] = b"acme-tls/1";
+
 /// Supplies the certificate of each handshake, so a renewed one needs no restart.
 pub type CertificateResolver = Arc<dyn ResolvesServerCert>;
 

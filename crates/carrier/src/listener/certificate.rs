@@ -14,6 +14,8 @@ use x509_parser::certificate::Validity;
 use x509_parser::x509::X509Version;
 use zeroize::Zeroizing;
 
+use crate::tls::ACME_ALPN;
+
 /// Why a certificate cannot be used.
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
@@ -49,38 +51,69 @@ struct LoadedCertificate {
 pub struct Certificate {
     chain_path: PathBuf,
     key_path: PathBuf,
-    loaded: RwLock<LoadedCertificate>,
+    loaded: RwLock<Option<LoadedCertificate>>,
+    /// Is presented to an authority that validates the name.
+    challenge: RwLock<Option<Arc<CertifiedKey>>>,
 }
 
 impl Certificate {
     /// Reads two PEM files, which may be the same file.
     pub fn load(chain_path: &Path, key_path: &Path) -> Result<Self, CertificateError> {
-        let loaded = RwLock::new(read_certificate(chain_path, key_path)?);
-        Ok(Self { chain_path: chain_path.to_owned(), key_path: key_path.to_owned(), loaded })
+        let loaded = RwLock::new(Some(read_certificate(chain_path, key_path)?));
+        Ok(Self {
+            chain_path: chain_path.to_owned(),
+            key_path: key_path.to_owned(),
+            loaded,
+            challenge: RwLock::default(),
+        })
+    }
+
+    /// Like [`load`](Self::load) for one file, which need not be valid yet. Until it is, handshakes fail.
+    pub fn load_optional(path: &Path) -> Self {
+        let loaded = RwLock::new(read_certificate(path, path).ok());
+        Self { chain_path: path.to_owned(), key_path: path.to_owned(), loaded, challenge: RwLock::default() }
+    }
+
+    /// Sets the answer to a TLS-ALPN-01 challenge (RFC 8737).
+    pub fn set_challenge(&self, challenge: Option<CertifiedKey>) {
+        *self.challenge.write().unwrap_or_else(PoisonError::into_inner) = challenge.map(Arc::new);
+    }
+
+    /// Returns whether there is no certificate, or under a third of its validity is left at `wall`.
+    pub fn is_renewal_due(&self, wall: UnixTime) -> bool {
+        self.get_validity().is_none_or(|(start, end)| wall.0 >= end - end.saturating_sub(start) / 3)
+    }
+
+    fn get_validity(&self) -> Option<(u64, u64)> {
+        let loaded = self.loaded.read().unwrap_or_else(PoisonError::into_inner);
+        let Validity { not_before, not_after } = &loaded.as_ref()?.validity;
+        Some([not_before, not_after].map(|time| time.timestamp().try_into().unwrap_or(0)).into())
     }
 
     /// Reads the files again, and returns whether the chain has changed. After an error the previous one stays in use.
     pub fn reload_files(&self) -> Result<bool, CertificateError> {
         let new = read_certificate(&self.chain_path, &self.key_path)?;
         let mut loaded = self.loaded.write().unwrap_or_else(PoisonError::into_inner);
-        if loaded.validity.is_valid() && !new.validity.is_valid() {
+        if loaded.as_ref().is_some_and(|loaded| loaded.validity.is_valid()) && !new.validity.is_valid() {
             return Err(CertificateError::OutsideValidity(self.chain_path.clone()));
         }
-        let has_changed = loaded.key.cert != new.key.cert;
-        *loaded = new;
+        let has_changed = loaded.as_ref().is_none_or(|loaded| loaded.key.cert != new.key.cert);
+        *loaded = Some(new);
         Ok(has_changed)
     }
 
-    /// Returns the end of the first certificate's validity.
+    /// Returns the end of the first certificate's validity, or 0 without one.
     pub fn get_expiry(&self) -> UnixTime {
-        let not_after = self.loaded.read().unwrap_or_else(PoisonError::into_inner).validity.not_after;
-        UnixTime(not_after.timestamp().try_into().unwrap_or(0))
+        UnixTime(self.get_validity().map_or(0, |(_, end)| end))
     }
 }
 
 impl ResolvesServerCert for Certificate {
-    fn resolve(&self, _hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
-        Some(self.loaded.read().unwrap_or_else(PoisonError::into_inner).key.clone())
+    fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        if hello.alpn().is_some_and(|mut protocols| protocols.any(|protocol| protocol == ACME_ALPN)) {
+            return self.challenge.read().unwrap_or_else(PoisonError::into_inner).clone();
+        }
+        Some(self.loaded.read().unwrap_or_else(PoisonError::into_inner).as_ref()?.key.clone())
     }
 }
 

@@ -15,7 +15,7 @@ use tungstenite::{HandshakeError, Message, ServerHandshake, WebSocket};
 use super::stream::Stream;
 use crate::admission::{Carrier, Permit, SessionTable};
 use crate::session::{Event, HANDSHAKE_TIMEOUT, IDLE_TIMEOUT};
-use crate::tls::{CertificateResolver, create_tls_config};
+use crate::tls::{ACME_ALPN, CertificateResolver, create_tls_config};
 
 /// The most bytes that wait for a client whose TCP connection is stalled. The link treats further messages as lost.
 const MAX_QUEUED_LENGTH: usize = 256 * MAX_SENT_LENGTH;
@@ -32,6 +32,7 @@ impl ServerConfig {
     /// Returns the settings of sessions that present `certificate`.
     pub fn new(certificate: CertificateResolver) -> Self {
         let mut config = create_tls_config(certificate, b"http/1.1");
+        config.alpn_protocols.push(ACME_ALPN.to_vec());
         // A client decrypts only whole records, so a record of several messages would deliver them together.
         config.max_fragment_size = Some(MAX_SENT_LENGTH);
         Self(Some(Arc::new(config)))

@@ -10,6 +10,7 @@ use blindrelay_gateway::{Gateway, GatewayConfig, Limits};
 use clap::Args;
 use tracing::info;
 
+use super::acme::{AcmeClient, AcmeOptions};
 use super::metrics::{Health, MetricsServer, Sample};
 use super::register_stop_flag;
 use super::tunnels::{CertificateMonitor, add_session_metrics, fit_limits, get_default_address, warn_about_limits};
@@ -35,8 +36,10 @@ pub struct GatewayOptions {
     /// The certificate's private key in PEM format; the gateway follows changes of the file
     #[arg(long, value_name = "FILE", default_value = "privkey.pem")]
     certificate_key: PathBuf,
+    #[command(flatten)]
+    acme: AcmeOptions,
     /// Serve only WebSocket, without TLS, to a reverse proxy on this host; --listen must be a loopback address
-    #[arg(long, requires = "listen", conflicts_with_all = ["certificate", "certificate_key"])]
+    #[arg(long, requires = "listen", conflicts_with_all = ["certificate", "certificate_key", "acme"])]
     no_tls: bool,
     /// The most sessions in all
     #[arg(long, value_name = "COUNT", default_value_t = Limits::DEFAULT.max_session_count as u32,
@@ -55,7 +58,7 @@ pub struct GatewayOptions {
 }
 
 impl GatewayOptions {
-    fn create_config(&self) -> Result<(GatewayConfig, Option<CertificateMonitor>)> {
+    fn create_config(&self, acme: Option<&AcmeClient>) -> Result<(GatewayConfig, Option<CertificateMonitor>)> {
         let bind_address = self.listen.unwrap_or_else(get_default_address);
         if self.no_tls && !bind_address.ip().is_loopback() {
             return Err(failure!(InvalidInput, "--no-tls needs a loopback address in --listen, not {bind_address}"));
@@ -64,7 +67,10 @@ impl GatewayOptions {
         if node_address.ip().is_unspecified() || node_address.ip().is_multicast() || node_address.port() == 0 {
             return Err(failure!(InvalidInput, "--node {node_address} is not a unicast address with a port"));
         }
-        let load_certificate = || CertificateMonitor::load(&self.certificate, &self.certificate_key);
+        let load_certificate = || match acme {
+            Some(client) => Ok(CertificateMonitor::new(client.certificate.clone())),
+            None => CertificateMonitor::load(&self.certificate, &self.certificate_key),
+        };
         let monitor = (!self.no_tls).then(load_certificate).transpose()?;
         let certificate = monitor.as_ref().map(|monitor| monitor.certificate.clone());
         let limits = Limits {
@@ -80,12 +86,14 @@ impl GatewayOptions {
 }
 
 pub fn run_gateway(context: &Context, options: GatewayOptions) -> Result<()> {
-    let (config, certificate) = options.create_config()?;
+    let acme = options.acme.open_client()?;
+    let (config, certificate) = options.create_config(acme.as_ref())?;
     let GatewayConfig { bind_address, limits, .. } = config;
     let gateway = Gateway::start(config).with_context(|| format!("cannot listen on {bind_address}"))?;
     let metrics = MetricsServer::start(options.metrics)?;
     let is_stop_requested = register_stop_flag()?;
     context.output.start_log_thread()?;
+    acme.map(AcmeClient::start_renewals).transpose()?;
     warn_about_limits(limits, options.max_sessions as usize);
     info!(port = gateway.local_address().port(), thread_count = options.threads, "the gateway started");
 

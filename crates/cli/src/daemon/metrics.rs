@@ -37,6 +37,8 @@ pub enum Health {
     ManifestExpired,
     /// A gateway's TLS certificate has expired.
     CertificateExpired,
+    /// `--acme` has not obtained a certificate yet.
+    NoCertificate,
     Unresponsive,
     /// A publisher, key distributor or membership service has no fresh view of the roster.
     Paused,

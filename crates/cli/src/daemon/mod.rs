@@ -1,5 +1,6 @@
 //! `relay`, `roster`, `distributor` and `gateway`: the process around a node, with its signals, logs, metrics and stored manifest.
 
+mod acme;
 pub mod distributor;
 pub mod gateway;
 pub mod http;

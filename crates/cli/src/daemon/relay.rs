@@ -10,9 +10,10 @@ use blindrelay_carrier::listener::ListenerGroup;
 use blindrelay_carrier::{Limits, SessionTable};
 use blindrelay_proto::{ManifestId, Reachable, Trust};
 use blindrelay_relay::server::{Server, ServerConfig};
-use clap::Args;
+use clap::{ArgGroup, Args};
 use tracing::info;
 
+use super::acme::{AcmeClient, AcmeOptions};
 use super::manifest::refresh_trust;
 use super::metrics::{Health, Sample};
 use super::tunnels::{CertificateMonitor, add_session_metrics, fit_limits, get_default_address, warn_about_limits};
@@ -42,7 +43,7 @@ pub struct RelayOptions {
 }
 
 #[derive(Args)]
-#[command(next_help_heading = "Browsers")]
+#[command(next_help_heading = "Browsers", group(ArgGroup::new("tls").args(["certificate", "acme"])))]
 struct BrowserOptions {
     /// Serve WebTransport and WebSocket with this TLS certificate chain in PEM format; the relay follows changes of the file
     #[arg(long, value_name = "FILE")]
@@ -50,15 +51,17 @@ struct BrowserOptions {
     /// The certificate's private key in PEM format; the relay follows changes of the file
     #[arg(long, value_name = "FILE", default_value = "privkey.pem", requires = "certificate")]
     certificate_key: PathBuf,
+    #[command(flatten)]
+    acme: AcmeOptions,
     /// The address to listen on: UDP for WebTransport and TCP for WebSocket [default: port 443 on all interfaces]
-    #[arg(long, value_name = "ADDRESS", requires = "certificate")]
+    #[arg(long, value_name = "ADDRESS", requires = "tls")]
     https_listen: Option<SocketAddr>,
     /// The most sessions in all [default: 20000 for each thread]
-    #[arg(long, value_name = "COUNT", requires = "certificate", value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, value_name = "COUNT", requires = "tls", value_parser = clap::value_parser!(u32).range(1..))]
     max_sessions: Option<u32>,
     /// The most sessions of one IPv4 address or IPv6 /64 prefix
     #[arg(long, value_name = "COUNT", default_value_t = Limits::DEFAULT.max_address_session_count as u32,
-        requires = "certificate", value_parser = clap::value_parser!(u32).range(1..))]
+        requires = "tls", value_parser = clap::value_parser!(u32).range(1..))]
     max_sessions_per_address: u32,
 }
 
@@ -83,7 +86,7 @@ struct RelayService {
     server: Server,
     health: Health,
     max_viewer_count: usize,
-    /// Both are `None` without `--certificate`.
+    /// Both are `None` without TLS.
     certificate: Option<Rc<CertificateMonitor>>,
     sessions: Option<Arc<SessionTable>>,
 }
@@ -178,10 +181,14 @@ pub fn run_relay(context: &Context, options: RelayOptions) -> Result<()> {
     })?;
     let load_certificate = |path| CertificateMonitor::load(path, &options.browsers.certificate_key).map(Rc::new);
     let certificate = options.browsers.certificate.as_deref().map(load_certificate).transpose()?;
+    let acme = options.browsers.acme.open_client()?;
+    let certificate =
+        certificate.or_else(|| Some(Rc::new(CertificateMonitor::new(acme.as_ref()?.certificate.clone()))));
     // The file may be a backup, or lack a revocation that was pushed while the relay was down.
     setup.update_trust(refresh_trust(setup.trust.clone())?);
     let mut service = start_service(&options, &setup, certificate.clone())?;
     let mut monitor = Monitor::start(context, &options.node, &setup)?;
+    acme.map(AcmeClient::start_renewals).transpose()?;
     service.sessions.iter().for_each(|table| warn_about_limits(table.limits(), options.get_max_session_count()));
     info!(port = service.server.local_address().port(), thread_count = options.threads, "the relay started");
     while monitor.run_until_stop(&service, &mut setup)? == StopReason::AddressChange {

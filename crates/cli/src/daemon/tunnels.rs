@@ -63,23 +63,28 @@ pub struct CertificateMonitor {
 impl CertificateMonitor {
     pub fn load(chain_path: &Path, key_path: &Path) -> Result<Self> {
         let certificate = Certificate::load(chain_path, key_path).map_err(|cause| failure!(InvalidInput, "{cause}"))?;
-        Ok(Self { certificate: Arc::new(certificate), reload_error: RefCell::default() })
+        Ok(Self::new(Arc::new(certificate)))
+    }
+
+    pub fn new(certificate: Arc<Certificate>) -> Self {
+        Self { certificate, reload_error: RefCell::default() }
     }
 
     /// Reads the files again, and adds the certificate's state to `sample`.
     pub fn update_sample(&self, sample: &mut Sample) {
         let result = self.certificate.reload_files().map_err(|error| error.to_string());
         let expiry = self.certificate.get_expiry();
+        let is_absent = expiry.0 == 0;
         match (&result, self.reload_error.replace(result.clone().err())) {
             (Ok(true), _) => info!(expiry = format_time(expiry), "the certificate was reloaded"),
-            (Err(error), previous_error) if previous_error.as_ref() != Some(error) => {
+            (Err(error), previous_error) if previous_error.as_ref() != Some(error) && !is_absent => {
                 warn!(error, "the previous certificate stays in use")
             }
             _ => {}
         }
         sample.gauges.push(("certificate_expiry_timestamp_seconds", "When the TLS certificate expires", expiry.0));
         if sample.health == Health::Serving && get_now().wall > expiry {
-            sample.health = Health::CertificateExpired;
+            sample.health = if is_absent { Health::NoCertificate } else { Health::CertificateExpired };
         }
     }
 }

@@ -4,6 +4,7 @@ mod broadcast;
 mod call_totals;
 mod caller_input;
 mod calls;
+mod certificates;
 mod distributors;
 mod environment;
 mod firewall;
