@@ -220,7 +220,7 @@ impl RelayNode {
     fn handle_manifest_change(&mut self, now: Now) {
         self.manifest_messages = ManifestMessages::new(&self.config.trust);
         self.endpoint.set_resumption_relays(now, iterate_relay_keys(&self.config.trust));
-        self.capacity.handle_manifest_change(&self.config, &mut self.endpoint);
+        self.capacity.survey.drop_unlisted_relays(&self.config, &mut self.endpoint);
         let peers = self.peers.iter().map(|(link, peer)| (*link, peer.grant.role));
         let parents = self.parent_streams.keys().map(|link| (*link, PeerRole::Parent));
         // An administrator that pushes a manifest has it already.
@@ -293,11 +293,10 @@ impl RelayNode {
             }
             match event {
                 Event::Connected { .. }
-                    if self.capacity.handle_event(
+                    if self.capacity.survey.handle_event(
                         now.instant,
                         &event,
-                        &self.config,
-                        self.viewer_count,
+                        self.capacity.get_configured_load(&self.config, self.viewer_count),
                         &mut self.endpoint,
                     ) => {}
                 Event::Message { link, flow, payload } => self.handle_payload(now, link, flow, &payload),
@@ -389,7 +388,7 @@ impl RelayNode {
                 }
             }
             (Some((_, PeerRole::Viewer | PeerRole::Source)), Some(Message::ResumptionRequest(targets))) => {
-                if let Some(grant) = self.endpoint.issue_resumption_grant(link, &targets) {
+                if let Some(grant) = self.endpoint.issue_resumption_grant(&self.peers[&link].grant.key, &targets) {
                     self.endpoint.send(link, &Message::ResumptionGrant(grant));
                 }
             }
@@ -441,7 +440,7 @@ impl RelayNode {
             Service::Line(line) => (line.advance(context), line.is_unused()),
             Service::Broadcast(broadcast) => {
                 broadcast.request_bundle_interval(self.small_streams.bundle_interval(), context.endpoint);
-                self.capacity.load_meter.record_lateness(broadcast.get_lateness(now.instant));
+                self.capacity.load_meter.record_lateness(now.instant, broadcast.get_lateness(now.instant));
                 let deadline = broadcast.advance(context);
                 let is_unused = broadcast.is_unused(now.instant, self.drain_deadline.is_some());
                 if is_unused {
@@ -466,6 +465,7 @@ impl Node for RelayNode {
             let counters = self.endpoint.counters_mut();
             return self.manifest_responder.handle_request(&self.config.trust, source, datagram, counters);
         }
+        self.capacity.load_meter.period.received_count += 1;
         self.endpoint.handle_datagram(now, source, datagram);
         self.process_events(now);
     }
@@ -486,15 +486,18 @@ impl Node for RelayNode {
         self.capacity.update_send_interval(now.instant, &mut self.endpoint);
         self.call_load.record_send_interval(now.instant, self.endpoint.get_send_interval());
         self.call_load.record_utilization(now.instant, utilization, self.viewer_count);
+        let send_count = outbox.iter().len();
         self.endpoint.advance(now, outbox);
+        self.capacity.load_meter.period.send_count += outbox.iter().len() - send_count;
         self.process_events(now);
         self.accept_handshakes(now);
         self.advance_capacity(now);
         self.update_drain(now.instant);
+        self.capacity.load_meter.record_turn(now.instant, self.poll_timeout().unwrap_or(Instant::MAX));
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
-        find_earliest([self.get_handshake_time(), self.get_work_time()])
+        if self.endpoint.has_deferred_handshake() { Some(Instant::ZERO) } else { self.get_work_time() }
     }
 }
 

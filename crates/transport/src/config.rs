@@ -18,7 +18,7 @@ pub struct EndpointConfig {
     pub max_link_count: usize,
     /// The steering byte that brings a packet to this endpoint's socket.
     pub steering: u8,
-    /// The most UDP payload bytes per second that all links send together. The newest batched links lose layers first.
+    /// The most UDP payload bytes per second that all links send together. Batched links lose layers first.
     pub max_egress_rate: Option<f64>,
     /// What the endpoint offers in its handshakes.
     pub features: Features,

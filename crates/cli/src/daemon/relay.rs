@@ -21,7 +21,7 @@ use super::{Monitor, NodeKeyOption, NodeOptions, NodeSetup, Service, StopReason}
 use crate::context::Context;
 
 /// The default limit of viewers for each worker thread.
-pub const DEFAULT_VIEWERS_PER_THREAD: usize = 5000;
+pub const DEFAULT_VIEWERS_PER_THREAD: usize = 20_000;
 
 #[derive(Args)]
 pub struct RelayOptions {
@@ -32,7 +32,7 @@ pub struct RelayOptions {
     /// The number of worker threads; use at most one for each core
     #[arg(long, value_name = "COUNT", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
     threads: u8,
-    /// Refuse new viewers above this number of viewers [default: 5000 for each thread]
+    /// Refuse new viewers above this number of viewers [default: 20000 for each thread]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
     max_viewers: Option<u32>,
     /// Send at most this many megabits of UDP payload per second; the newest viewers lose their video first

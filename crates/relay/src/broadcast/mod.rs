@@ -126,11 +126,6 @@ impl Broadcast {
         !self.is_stalled && self.source != Some(link)
     }
 
-    /// Leaves out the video of the viewer at `link` until the next keyframe, and returns whether it had any.
-    pub fn suspend_video(&mut self, link: LinkId) -> bool {
-        self.content.as_mut().is_some_and(|content| content.fanout.suspend_video(link))
-    }
-
     /// Returns for how long the most urgent subscriber has waited for its next batch.
     pub fn get_lateness(&self, now: Instant) -> Duration {
         self.content.as_ref().map_or(Duration::ZERO, |content| content.fanout.get_lateness(now))

@@ -6,6 +6,7 @@ use blindrelay_proto::ExchangeKey;
 use blindrelay_session::message::{FULL_LOAD, HIGH_LOAD};
 
 use super::survey::Sample;
+use crate::RelayConfig;
 
 /// A worker above this load sends viewers to any relay below `SPARE_LOAD`.
 pub const CRITICAL_LOAD: u32 = FULL_LOAD / 100 * 78;
@@ -16,15 +17,29 @@ const MAX_LOAD_RATIO: f64 = 1.25;
 const MIN_EXCESS_COUNT: f64 = 10.0;
 const MIN_DEVIATION_COUNT: f64 = 2.0;
 /// The share of a worker's viewers that is asked to move in one update. An overloaded worker asks twice as many.
-pub const MAX_MOVED_SHARE: f64 = 0.06;
-/// The share that leaves the zone in one update of overload below the configured limits. The link between the zones may be
-/// the cause, and it must be able to show that before it is full.
+const MAX_MOVED_SHARE: f64 = 0.06;
+/// The share that leaves the zone in one update while viewers lack the lowest video. The link between the zones may be
+/// narrow, and it must be able to show that before it is full.
 const MAX_REMOTE_SHARE: f64 = 0.005;
 /// The share of `moved_load` that is forgotten in one update, which gives a time constant of half an hour.
 const MOVED_LOAD_DECAY: f64 = 1.0 / 3600.0;
 
 // Viewers return to their own zone below `HIGH_LOAD`, so neither end of a move may reverse it.
 const _: () = assert!(SPARE_LOAD < HIGH_LOAD && HIGH_LOAD < CRITICAL_LOAD);
+
+/// A worker's load in one update. The loads are in millionths.
+#[derive(Clone, Copy, Default)]
+pub struct WorkerLoad {
+    pub viewer_count: usize,
+    pub sibling_viewer_count: usize,
+    /// What handshakes state, the part that results from the configured limits, and that of the viewer limit alone.
+    pub stated: u32,
+    pub configured: u32,
+    pub slots: u32,
+    /// Whether a resource is short, and whether not even the lowest video of all viewers fits it.
+    pub is_overloaded: bool,
+    pub withholds_lowest_video: bool,
+}
 
 /// A request to move viewers.
 #[derive(Debug, PartialEq, Eq)]
@@ -41,25 +56,36 @@ pub struct Balancer {
     /// The load that this worker has asked to move to each relay for the balance of its zone. A relay is assumed to
     /// carry at least that, so one that understates its load cannot collect the audience.
     moved_loads: BTreeMap<ExchangeKey, f64>,
+    update_count: u64,
 }
 
 impl Balancer {
-    /// Returns the moves for a worker with `viewer_count` viewers at `load`, of which `configured_load` results from
-    /// its configured limits. Call it once in each update.
-    pub fn plan_moves(
+    /// Returns the moves for a worker at `load`. Call it once in each update.
+    pub fn plan_worker_moves(
         &mut self,
-        viewer_count: usize,
-        load: u32,
-        configured_load: u32,
-        is_overloaded: bool,
+        config: &RelayConfig,
+        load: &WorkerLoad,
         samples: &BTreeMap<ExchangeKey, Sample>,
     ) -> Option<Plan> {
+        self.update_count += 1;
+        let mut plan = self.plan_moves(load, samples)?;
+        // A relay may have so few slots that one viewer makes the target as full as the source was. They would
+        // exchange viewers forever, and each move occupies a free slot.
+        if config.worker_count > 1 && !load.is_overloaded {
+            let viewer_load = load.stated / (load.viewer_count + load.sibling_viewer_count).max(1) as u32;
+            plan.max_load = plan.max_load.min(load.stated - viewer_load);
+        }
+        // Each worker rounds its moves up, so those with few viewers take turns. Together they would overfill the target.
+        let period = (1.0 / (load.viewer_count as f64 * MAX_MOVED_SHARE)).clamp(1.0, config.worker_count.into()) as u64;
+        (self.update_count + u64::from(config.worker_index)).is_multiple_of(period).then_some(plan)
+    }
+
+    fn plan_moves(&mut self, load: &WorkerLoad, samples: &BTreeMap<ExchangeKey, Sample>) -> Option<Plan> {
         self.moved_loads.retain(|_, moved_load| {
             *moved_load *= 1.0 - MOVED_LOAD_DECAY;
             *moved_load >= 1.0
         });
-        plan_relief(viewer_count, load, configured_load, is_overloaded, samples)
-            .or_else(|| self.plan_balance(viewer_count, configured_load, samples))
+        plan_relief(load, samples).or_else(|| self.plan_balance(load.viewer_count, load.configured, samples))
     }
 
     fn plan_balance(
@@ -94,28 +120,22 @@ impl Balancer {
 }
 
 /// Moves the viewers above `CRITICAL_LOAD`, to the own zone if that has room.
-fn plan_relief(
-    viewer_count: usize,
-    load: u32,
-    configured_load: u32,
-    is_overloaded: bool,
-    samples: &BTreeMap<ExchangeKey, Sample>,
-) -> Option<Plan> {
-    if load <= CRITICAL_LOAD {
+fn plan_relief(load: &WorkerLoad, samples: &BTreeMap<ExchangeKey, Sample>) -> Option<Plan> {
+    if load.stated <= CRITICAL_LOAD {
         return None;
     }
-    let excess_share = f64::from(load - CRITICAL_LOAD) / f64::from(load);
+    let excess_share = f64::from(load.stated - CRITICAL_LOAD) / f64::from(load.stated);
     let spare_relays = || samples.iter().filter(|(_, sample)| sample.load.is_some_and(|load| load < SPARE_LOAD));
     let is_local = spare_relays().map(|(_, sample)| sample.is_local).max()?;
     let targets = spare_relays().filter(|(_, sample)| sample.is_local == is_local).map(|(key, _)| *key).collect();
-    let max_share = if is_local || configured_load > CRITICAL_LOAD {
-        MAX_MOVED_SHARE * if is_overloaded { 2.0 } else { 1.0 }
-    } else if is_overloaded {
+    let max_share = if is_local || load.slots > CRITICAL_LOAD {
+        MAX_MOVED_SHARE * if load.is_overloaded { 2.0 } else { 1.0 }
+    } else if load.withholds_lowest_video {
         MAX_REMOTE_SHARE
     } else {
         return None;
     };
-    let moved_count = (viewer_count as f64 * excess_share.min(max_share)).ceil() as usize;
+    let moved_count = (load.viewer_count as f64 * excess_share.min(max_share)).ceil() as usize;
     Some(Plan { viewer_count: moved_count, targets, max_load: SPARE_LOAD })
 }
 
@@ -151,7 +171,14 @@ mod tests {
                 )
             };
             let samples = (0..N).filter(|other| *other != index).map(create_sample).collect();
-            let Some(plan) = balancers[index].plan_moves(counts[index], load, load, false, &samples) else { continue };
+            let load = WorkerLoad {
+                viewer_count: counts[index],
+                stated: load,
+                configured: load,
+                slots: load,
+                ..WorkerLoad::default()
+            };
+            let Some(plan) = balancers[index].plan_moves(&load, &samples) else { continue };
             for target in plan.targets.iter().cycle().take(plan.viewer_count).map(|key| usize::from(key.0[0])) {
                 if state_load(target, get_load(counts[target])) < plan.max_load {
                     counts[index] -= 1;

@@ -6,11 +6,17 @@ use std::time::Duration;
 use blindrelay_proto::{Contact, Entropy, ExchangeKey, Instant, Reachable};
 use blindrelay_transport::{Endpoint, Event, LinkId};
 
+use super::balance::{CRITICAL_LOAD, WorkerLoad};
 use crate::RelayConfig;
 
 const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A sample is used for this long.
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(20);
+/// A worker with fewer viewers probes other relays only in every `IDLE_PROBE_PERIOD`th update.
+const MIN_BALANCED_VIEWER_COUNT: usize = 16;
+const IDLE_PROBE_PERIOD: u64 = 4;
+/// A worker at a critical load probes this many relays of its zone, and as many others, in each update.
+const CRITICAL_PROBE_COUNT: usize = 4;
 
 /// The result of the latest handshake with one relay.
 #[derive(Clone, Copy, Debug)]
@@ -37,11 +43,12 @@ pub struct Survey {
     queues: [Vec<Vec<Contact>>; 2],
     probes: VecDeque<Probe>,
     samples: BTreeMap<ExchangeKey, Sample>,
+    update_count: u64,
 }
 
 impl Survey {
     pub fn new(entropy: Entropy) -> Self {
-        Self { entropy, queues: Default::default(), probes: VecDeque::new(), samples: BTreeMap::new() }
+        Self { entropy, queues: Default::default(), probes: VecDeque::new(), samples: BTreeMap::new(), update_count: 0 }
     }
 
     pub fn samples(&self) -> &BTreeMap<ExchangeKey, Sample> {
@@ -50,7 +57,7 @@ impl Survey {
 
     /// Starts a handshake with the next relay of the own zone if `is_local`, or else with one of another zone.
     /// Returns false if the manifest has no such relay.
-    pub fn start_probe(&mut self, now: Instant, is_local: bool, config: &RelayConfig, endpoint: &mut Endpoint) -> bool {
+    fn start_probe(&mut self, now: Instant, is_local: bool, config: &RelayConfig, endpoint: &mut Endpoint) -> bool {
         let queue = &mut self.queues[usize::from(is_local)];
         if let Some(manifest) = config.trust.manifest().filter(|_| queue.is_empty()) {
             let own_key = config.identity.public().exchange;
@@ -100,12 +107,34 @@ impl Survey {
         }
     }
 
-    /// Ends the probes that have timed out, and drops old samples.
-    pub fn expire(&mut self, now: Instant, own_load: u32, endpoint: &mut Endpoint) {
+    /// Returns how many other relays were probed recently, and how many of those did not answer.
+    pub fn count_probed_relays(&self) -> (usize, usize) {
+        (self.samples.len(), self.samples.values().filter(|sample| sample.load.is_none()).count())
+    }
+
+    /// Ends the probes that have timed out, drops old samples, and starts the probes of one update.
+    pub fn advance(&mut self, now: Instant, config: &RelayConfig, load: &WorkerLoad, endpoint: &mut Endpoint) {
         while self.probes.front().is_some_and(|probe| now >= probe.deadline) {
-            self.finish_probe(now, 0, None, own_load, endpoint);
+            self.finish_probe(now, 0, None, load.configured, endpoint);
         }
         self.samples.retain(|_, sample| now < sample.time + SAMPLE_LIFETIME);
+        self.update_count += 1;
+        let (update_count, (probed_count, unreachable_count)) = (self.update_count, self.count_probed_relays());
+        let is_isolated = probed_count > 0 && unreachable_count == probed_count;
+        let mut start_probe = |is_local| self.start_probe(now, is_local, config, endpoint);
+        if load.stated > CRITICAL_LOAD {
+            for _ in 0..CRITICAL_PROBE_COUNT {
+                start_probe(true);
+                start_probe(false);
+            }
+        } else if is_isolated || update_count % IDLE_PROBE_PERIOD == 1 {
+            let is_local = (update_count / IDLE_PROBE_PERIOD).is_multiple_of(2);
+            if !start_probe(is_local) {
+                start_probe(!is_local);
+            }
+        } else if load.viewer_count >= MIN_BALANCED_VIEWER_COUNT {
+            start_probe(true);
+        }
     }
 
     fn finish_probe(&mut self, now: Instant, index: usize, load: Option<u32>, own_load: u32, endpoint: &mut Endpoint) {

@@ -1,162 +1,137 @@
-//! A thread that a crowd of viewers waits for.
+//! The controller against a model of a thread, and the load meter against pauses.
 
-use blindrelay_proto::{Identity, Trust};
-use blindrelay_transport::EndpointConfig;
+use blindrelay_transport::ViewerRates;
 
 use super::*;
 
-pub fn create_config(entropy: &mut Entropy) -> RelayConfig {
-    let identity = Identity::generate(entropy);
-    RelayConfig {
-        trust: Trust::new(identity.public().signing),
-        identity,
-        worker_index: 0,
-        worker_count: 1,
-        local_address: ([127, 0, 0, 1], 1).into(),
-        max_viewer_count: 50_000,
-        max_egress_rate: None,
-    }
-}
+const AUDIO_RATE: f64 = 8000.0;
+const VIDEO_RATE: f64 = 200_000.0;
 
-struct Worker {
-    config: RelayConfig,
-    capacity: Capacity,
-    endpoint: Endpoint,
-    now: Instant,
+/// A thread at its longest send interval. Its costs differ from the controller's weights.
+struct Thread {
+    controller: AdmissionController,
+    limits: Limits,
     viewer_count: usize,
-    has_joins: bool,
-    /// How late its batches are, provided that it has been busy for that long.
-    lateness: Duration,
-    suspended_count: usize,
+    /// The share of a core that the host grants.
+    cpu_share: f64,
+    video_count: usize,
+    utilization: f64,
+    shed_count: usize,
 }
 
-impl Worker {
-    /// Returns a worker with 5,000 viewers at its longest send interval.
-    fn start() -> Self {
-        let mut entropy = Entropy::from_seed(1);
-        let mut worker = Self {
-            config: create_config(&mut entropy),
-            capacity: Capacity::new(Instant::ZERO, entropy.fork()),
-            endpoint: Endpoint::new(EndpointConfig::default(), entropy),
-            now: Instant::ZERO,
-            viewer_count: 5000,
-            has_joins: false,
-            lateness: Duration::MAX,
-            suspended_count: 0,
-        };
-        assert_eq!(worker.run_turns(10_000, 860), 0);
-        worker
+impl Thread {
+    fn new(viewer_count: usize) -> Self {
+        let (controller, limits) = (AdmissionController::default(), Limits::NONE);
+        Self { controller, limits, viewer_count, cpu_share: 1.0, video_count: 0, utilization: 0.0, shed_count: 0 }
     }
 
-    /// Runs turns of 1 ms with `work_us` of work and one refusal each. Returns how many viewers it would have shed.
-    fn run_turns(&mut self, turn_count: u64, work_us: u64) -> usize {
-        let mut shed_count = 0;
-        for _ in 0..turn_count {
-            self.now += Duration::from_millis(1);
-            let meter = &mut self.capacity.load_meter;
-            meter.record_turn(self.now, work_us < 1000, false);
-            meter.record_work(self.now, self.now + Duration::from_micros(work_us));
-            meter.record_lateness(self.lateness);
-            if self.has_joins {
-                meter.record_join();
-            }
-            self.endpoint.record_utilization(self.now, meter.recent_utilization());
-            self.endpoint.counters_mut().increment("handshake_refused");
-            let actions = self.capacity.advance(self.now, &self.config, self.viewer_count, false, &mut self.endpoint);
-            shed_count += actions.shed_count;
-            self.suspended_count += actions.suspended_count;
+    /// A core carries the audio of 20,000 viewers, or audio and video for 4,000.
+    fn run_updates(&mut self, update_count: usize) {
+        for _ in 0..update_count {
+            let viewer_count = self.viewer_count as f64;
+            self.video_count = self
+                .viewer_count
+                .min((self.limits.video.map_or(f64::MAX, |limit| limit.lowest_rate) / VIDEO_RATE) as usize);
+            let (base, granted_video) = (viewer_count * AUDIO_RATE, self.video_count as f64 * VIDEO_RATE);
+            self.utilization = (viewer_count / 20_000.0 + self.video_count as f64 / 5000.0) / self.cpu_share;
+            let (bytes, video) = (base + granted_video, viewer_count * VIDEO_RATE);
+            self.limits = self.controller.update(&LoadSample {
+                viewer_count: self.viewer_count,
+                utilization: Some(self.utilization.min(1.0)),
+                operations: OperationRates {
+                    sends: viewer_count * 4.0,
+                    bytes,
+                    viewer_bytes: bytes,
+                    ..Default::default()
+                },
+                send_interval: Duration::from_millis(300),
+                lateness: Duration::from_secs((self.utilization > 1.1).into()),
+                viewer_rates: ViewerRates { base, granted_video, sought_video: video, ..Default::default() },
+                ..Default::default()
+            });
+            self.viewer_count -= self.limits.shed_count;
+            self.shed_count += self.limits.shed_count;
         }
-        shed_count
-    }
-
-    fn get_viewer_limit(&self) -> usize {
-        self.capacity.get_viewer_limit(&self.config)
     }
 }
 
 #[test]
-fn crowd_gets_only_the_measured_headroom_after_an_overload() {
-    let mut worker = Worker::start();
-    worker.run_turns(3000, 900);
-    assert!(worker.get_viewer_limit() < 5000);
-    worker.run_turns(3000, 700);
-    assert!(!is_cpu_bound(&worker.endpoint));
-    assert!((5500..7000).contains(&worker.get_viewer_limit()), "{}", worker.get_viewer_limit());
-    worker.viewer_count = 500;
-    worker.run_turns(3000, 700);
-    assert!((3900..=4000).contains(&worker.get_viewer_limit()), "{}", worker.get_viewer_limit());
+fn idle_thread_has_no_limits() {
+    let mut thread = Thread::new(1000);
+    thread.run_updates(20);
+    assert_eq!(thread.limits, Limits::NONE);
 }
 
 #[test]
-fn joins_do_not_justify_more_joins_on_a_thread_that_is_behind() {
-    let mut worker = Worker::start();
-    worker.has_joins = true;
-    worker.run_turns(1500, 1000);
-    assert_eq!(worker.capacity.get_pressure(), Pressure::None);
-    assert!(worker.get_viewer_limit() <= 5000);
+fn failover_displaces_video_and_no_viewer() {
+    let mut thread = Thread::new(3400);
+    thread.run_updates(40);
+    assert_eq!(thread.video_count, 3400);
+    thread.viewer_count *= 3;
+    thread.run_updates(2);
+    assert!(thread.utilization < 1.0, "{}", thread.utilization);
+    thread.run_updates(20);
+    assert!((0.85..0.9).contains(&thread.utilization), "{}", thread.utilization);
+    assert_eq!((thread.limits.state, thread.shed_count), (AdmissionState::Open, 0));
+    thread.viewer_count = 3400;
+    thread.run_updates(20);
+    assert_eq!(thread.video_count, 3400);
 }
 
 #[test]
-fn full_thread_sheds_before_it_saturates() {
-    for (turn_count, work_us) in [(4000, 970), (1000, 1000)] {
-        let mut worker = Worker::start();
-        assert_eq!(worker.run_turns(10_000, 900), 0);
-        assert!(worker.run_turns(turn_count, work_us) > 0, "work_us = {work_us}");
-        assert_eq!(worker.capacity.get_pressure(), Pressure::Overloaded);
+fn joiners_leave_a_tenth_of_the_audio_capacity_for_failovers() {
+    let mut thread = Thread::new(17_700);
+    thread.run_updates(60);
+    assert_eq!((thread.limits.state, thread.video_count, thread.shed_count), (AdmissionState::Reserved, 0, 0));
+    assert!((16_900..17_100).contains(&thread.limits.join_limit), "{:?}", thread.limits);
+    assert!((18_700..18_900).contains(&thread.limits.resume_limit), "{:?}", thread.limits);
+}
+
+#[test]
+fn thread_that_loses_cpu_time_sheds_only_the_viewers_whose_audio_does_not_fit() {
+    for (viewer_count, expected_counts) in [(10_000, 10_000..10_001), (17_000, 11_000..13_300)] {
+        let mut thread = Thread::new(viewer_count);
+        thread.run_updates(60);
+        thread.cpu_share = 2.0 / 3.0;
+        thread.run_updates(60);
+        assert!(expected_counts.contains(&thread.viewer_count), "{} of {viewer_count} remain", thread.viewer_count);
+        assert!(thread.utilization < 0.98, "{}", thread.utilization);
     }
 }
 
 #[test]
-fn pause_of_the_process_is_no_overload() {
-    let mut worker = Worker::start();
-    // The pause is within a turn, so it is no idle time.
-    let pause_start = worker.now;
-    worker.now += Duration::from_secs(4);
-    worker.capacity.load_meter.record_work(pause_start, worker.now);
-    assert_eq!(worker.run_turns(600, 1000), 0);
-    assert_eq!(worker.get_viewer_limit(), 50_000);
-}
-
-#[test]
-fn full_thread_suspends_video_and_sheds_only_while_its_batches_are_late() {
-    for (lateness_ms, expected_counts) in [(500, (0, 0)), (700, (50 + 50 + 250, 3 * 1250))] {
-        let mut worker = Worker::start();
-        worker.run_turns(10_000, 900);
-        worker.lateness = Duration::from_millis(lateness_ms);
-        let shed_count = worker.run_turns(2000, 1000);
-        assert_eq!((shed_count, worker.suspended_count), expected_counts, "lateness_ms = {lateness_ms}");
+fn egress_admits_by_the_audio_alone() {
+    for (base_egress_share, expected) in
+        [(0.25, (AdmissionState::Open, 300, 375)), (0.8, (AdmissionState::Reserved, 94, 118))]
+    {
+        let sample = LoadSample { viewer_count: 100, egress_share: 0.8, base_egress_share, ..Default::default() };
+        let limits = AdmissionController::default().update(&sample);
+        assert_eq!((limits.state, limits.join_limit, limits.resume_limit), expected);
     }
 }
 
-#[test]
-fn limit_does_not_grow_while_video_is_suspended() {
-    let mut worker = Worker::start();
-    worker.run_turns(10_000, 900);
-    worker.run_turns(1000, 1000);
-    worker.run_turns(1500, 600);
-    assert_eq!(worker.get_viewer_limit(), 5000);
-    worker.run_turns(1000, 600);
-    assert!(worker.get_viewer_limit() > 5000);
+/// Returns the utilization of a worker that works for half of each millisecond, and whose process is stopped for
+/// `pause_ms` after every `period_ms` of running. Also returns whether it ends in a catch-up.
+fn measure_utilization(period_ms: u64, pause_ms: u64, period_count: u64) -> (f64, bool) {
+    let (mut meter, start) = (LoadMeter::default(), Instant::from_micros(60_000_000));
+    let mut now = start;
+    for turn in 0..period_ms * period_count + 1 {
+        now += Duration::from_millis(1 + if turn % period_ms == period_ms - 1 { pause_ms } else { 0 });
+        meter.record_turn(now, now + Duration::from_millis(1));
+        meter.record_work(now, now + Duration::from_micros(500));
+    }
+    (meter.period.busy_duration.div_duration_f64(now - start), meter.is_catching_up(now))
 }
 
 #[test]
-fn repeated_pauses_do_not_hide_saturation() {
-    let mut worker = Worker::start();
-    for _ in 0..8 {
-        let pause_start = worker.now;
-        worker.now += Duration::from_millis(300);
-        worker.capacity.load_meter.record_work(pause_start, worker.now);
-        worker.run_turns(1000, 1000);
+fn time_without_a_cpu_counts_as_busy_unless_it_is_a_single_pause() {
+    for (period_ms, pause_ms, period_count, expected) in [
+        (1000, 0, 4, (50, false)),
+        (150, 100, 20, (70, false)),
+        (1000, 1000, 1, (25, true)),
+        (500, 500, 10, (70, false)),
+    ] {
+        let (utilization, is_catching_up) = measure_utilization(period_ms, pause_ms, period_count);
+        assert_eq!(((utilization * 100.0).round() as u32, is_catching_up), expected, "pause_ms = {pause_ms}");
     }
-    assert_eq!(worker.capacity.get_pressure(), Pressure::Saturated);
-}
-
-#[test]
-fn sudden_idleness_is_no_series_of_pauses() {
-    let mut worker = Worker::start();
-    for _ in 0..10 {
-        worker.now += UPDATE_INTERVAL;
-        worker.run_turns(1, 100);
-    }
-    assert_eq!(worker.capacity.load_meter.get_utilization_percent(), 0);
 }

@@ -33,6 +33,8 @@ pub struct CallLoad {
     last_update: Instant,
     /// The bundles since then.
     bundle_count: u32,
+    /// The bundles since `take_bundle_count`.
+    untaken_bundle_count: u32,
     has_calls: bool,
     added_interval_ms: u8,
     /// Until when `FULL_THREAD_STEP_COUNT` applies.
@@ -45,6 +47,12 @@ pub struct CallLoad {
 impl CallLoad {
     pub fn record_bundle(&mut self) {
         self.bundle_count += 1;
+        self.untaken_bundle_count += 1;
+    }
+
+    /// Returns the bundles since the previous call.
+    pub fn take_bundle_count(&mut self) -> u32 {
+        std::mem::take(&mut self.untaken_bundle_count)
     }
 
     /// Returns whether a scan for a reporter may start a batch at `now`, and counts that batch.

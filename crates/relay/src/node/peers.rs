@@ -2,7 +2,7 @@
 
 use blindrelay_proto::{Now, TrustError};
 use blindrelay_session::MessageEndpoint;
-use blindrelay_session::message::{Hello, Message, Refusal};
+use blindrelay_session::message::{Admission, Hello, Message, Refusal};
 use blindrelay_transport::{Flow, LinkId, RateLimit};
 
 use super::{MAX_STREAM_COUNT, Peer, RelayNode, Service, Stream, StreamKey};
@@ -15,8 +15,14 @@ const MAX_LINK_COUNT_PER_KEY: usize = 16;
 
 impl RelayNode {
     pub(super) fn admit_peer(&mut self, now: Now, link: LinkId, hello: &Hello) -> Result<(), Refusal> {
-        let is_resuming =
-            hello.resumption.is_some_and(|proof| self.endpoint.accept_resumption_proof(now.instant, link, &proof));
+        // `Grant::verify` checks that the peer has this key.
+        let holder = match &hello.admission {
+            Admission::Ticket(ticket) => Some(ticket.get_unverified().identity.signing),
+            Admission::Pass(pass) => Some(pass.get_unverified().identity.signing),
+            _ => None,
+        };
+        let is_resuming = (hello.resumption.zip(holder))
+            .is_some_and(|(proof, holder)| self.endpoint.accept_resumption_proof(now.instant, link, &proof, &holder));
         if self.is_excluded(&hello.admission, is_resuming) {
             return Err(Refusal::Full);
         }
@@ -41,7 +47,6 @@ impl RelayNode {
         *self.link_counts.entry((grant.key, stream)).or_default() += 1;
         if role == PeerRole::Viewer {
             self.viewer_count += 1;
-            self.capacity.load_meter.record_join();
         }
         self.endpoint.send(link, &Message::Welcome { manifest: self.config.trust.manifest_id() });
         self.update_stream(now, stream, |service, context| match service {
@@ -66,7 +71,7 @@ impl RelayNode {
         let is_client = matches!(grant.role, PeerRole::Viewer | PeerRole::Source);
         self.update_sibling_viewer_count();
 
-        if (grant.role == PeerRole::Viewer && self.viewer_count >= self.capacity.get_viewer_limit(&self.config))
+        if (grant.role == PeerRole::Viewer && self.viewer_count >= self.capacity.get_viewer_limit(&self.config, true))
             || (is_client
                 && self.link_counts.get(&(grant.key, id)).is_some_and(|count| *count >= MAX_LINK_COUNT_PER_KEY))
             || (!self.streams.contains_key(&id)

@@ -3,25 +3,25 @@
 use std::ops::Bound;
 use std::time::Duration;
 
-use blindrelay_proto::{Instant, Now, StreamId, codec};
+use blindrelay_proto::timeouts::{MAX_INTERVAL_STRETCH, MAX_SEND_INTERVAL};
+use blindrelay_proto::{Now, StreamId, codec};
 use blindrelay_session::message::{Admission, Message, Refusal};
 use blindrelay_session::{MessageEndpoint, is_silent};
 use blindrelay_transport::LinkId;
 
 use super::{Peer, RelayNode, Service, Stream, StreamKey};
 use crate::admission::PeerRole;
-use crate::capacity::{Plan, Pressure, is_cpu_bound};
+use crate::capacity::{AdmissionState, PeerLoad, Plan};
 
 /// The handshakes that one turn runs, about 0.3 ms of work, before the worker looks for other work again.
 const TURN_HANDSHAKE_COUNT: usize = 4;
-/// A worker that is never free runs one handshake in this period. It makes room by lengthening its send interval.
-const HANDSHAKE_INTERVAL: Duration = Duration::from_micros(500);
-/// The same for a worker that cannot make room.
-const FULL_HANDSHAKE_INTERVAL: Duration = Duration::from_millis(20);
-/// A worker that is short of CPU runs as many viewers' handshakes in this period as it has free slots, and at least one in
-/// `FULL_HANDSHAKE_INTERVAL`. Further ones would only lead to a refusal.
-const SLOT_HANDSHAKE_PERIOD: Duration = Duration::from_millis(250);
-/// It queues this many for each free slot, because a viewer tries several relays at once.
+/// A worker is **behind** if its batches are late, or datagrams have been unread for this long. Its viewers then ping, which
+/// makes it later still. So its handshakes are further apart by this factor, and by at least this interval.
+const MAX_INPUT_BACKLOG: Duration = Duration::from_millis(100);
+const BEHIND_FACTOR: u32 = 4;
+const MIN_BEHIND_INTERVAL: Duration = Duration::from_millis(20);
+/// A busy worker accepts this many handshakes for each free slot, because a viewer tries several relays at once. Further
+/// ones would only lead to a refusal.
 const HANDSHAKES_PER_SLOT: usize = 3;
 
 /// Congestion is judged by this many of the newest viewers. Less than half of them, or a single one, point to their own
@@ -31,51 +31,33 @@ const MIN_CONGESTED_DIVISOR: usize = 2;
 const MIN_CONGESTED_COUNT: usize = 2;
 
 impl RelayNode {
-    fn get_free_slot_count(&self) -> usize {
-        self.capacity.get_viewer_limit(&self.config).saturating_sub(self.viewer_count)
-    }
-
-    /// Returns how many viewers may wait for a handshake. The others are refused at once.
-    fn get_viewer_queue_limit(&self) -> usize {
-        match self.get_free_slot_count() {
+    /// Returns how many handshakes of joiners, or of resuming viewers, the worker has room for.
+    fn get_handshake_limit(&self, is_resuming: bool) -> usize {
+        match self.capacity.get_viewer_limit(&self.config, is_resuming).saturating_sub(self.viewer_count) {
             0 => 0,
-            _ if self.capacity.get_pressure() == Pressure::Saturated => 0,
-            count if self.capacity.is_thread_limited() => count.saturating_mul(HANDSHAKES_PER_SLOT),
+            count if self.capacity.limits().video.is_some() => count.saturating_mul(HANDSHAKES_PER_SLOT),
             _ => usize::MAX,
         }
     }
 
-    /// Returns the least time between two handshakes, even in spare time.
-    fn get_min_handshake_interval(&self) -> Duration {
-        if !self.capacity.is_thread_limited() || self.endpoint.has_urgent_handshake() {
-            return Duration::ZERO;
-        }
-        SLOT_HANDSHAKE_PERIOD.div_f64(self.get_free_slot_count().max(1) as f64).min(FULL_HANDSHAKE_INTERVAL)
-    }
-
-    /// Returns when the next waiting handshake may run.
-    pub(super) fn get_handshake_time(&self) -> Option<Instant> {
-        self.endpoint.has_deferred_handshake().then(|| self.last_handshake + self.get_min_handshake_interval())
-    }
-
-    /// Runs waiting handshakes if nothing else is due. A crowd then joins as fast as the spare time allows, and does
-    /// not delay the media of those who are already there.
+    /// Runs waiting handshakes: several if nothing else is due, and otherwise one in each interval.
     pub(super) fn accept_handshakes(&mut self, now: Now) {
-        let is_free = self.get_work_time().is_none_or(|time| time > now.instant);
-        let has_spare_time = is_free && !self.small_streams.is_behind();
-        let is_full =
-            (is_cpu_bound(&self.endpoint) && !self.endpoint.has_urgent_handshake()) || self.small_streams.is_behind();
-        let interval = if is_full { FULL_HANDSHAKE_INTERVAL } else { HANDSHAKE_INTERVAL };
-        let is_accepting = self.get_handshake_time().is_some_and(|time| time <= now.instant)
-            && (has_spare_time || now.instant >= self.last_handshake + interval);
-        self.capacity.load_meter.record_turn(now.instant, is_free, is_accepting);
-        if !is_accepting {
+        if !self.endpoint.has_deferred_handshake() {
             return;
         }
-        let elapsed = now.instant - std::mem::replace(&mut self.last_handshake, now.instant);
-        let due_count = elapsed.as_micros().checked_div(self.get_min_handshake_interval().as_micros());
-        let max_count = if has_spare_time { TURN_HANDSHAKE_COUNT } else { 1 };
-        let handshake_count = due_count.map_or(max_count, |count| max_count.min(count as usize));
+        let is_behind = self.small_streams.is_behind()
+            || self.small_streams.get_backlog_duration(now.instant) > MAX_INPUT_BACKLOG
+            || self.capacity.load_meter.lateness > MAX_SEND_INTERVAL + MAX_INTERVAL_STRETCH;
+        let interval = self.capacity.limits().handshake_interval;
+        let interval = if is_behind { MIN_BEHIND_INTERVAL.max(interval * BEHIND_FACTOR) } else { interval };
+        let handshake_count = match self.get_work_time() {
+            time if !self.small_streams.has_unread_input() && time.is_none_or(|time| time > now.instant) => {
+                TURN_HANDSHAKE_COUNT
+            }
+            _ if now.instant >= self.last_handshake + interval => 1,
+            _ => return,
+        };
+        self.last_handshake = now.instant;
         let mut create_greeting = |request: &[u8]| {
             let key = <[u8; 16]>::try_from(request).map(|id| StreamKey::Broadcast(StreamId(id)));
             match key.ok().and_then(|key| self.streams.get(&key)) {
@@ -86,66 +68,76 @@ impl RelayNode {
             }
         };
         for _ in 0..handshake_count {
+            self.capacity.load_meter.period.handshake_count += usize::from(self.endpoint.has_deferred_handshake());
             self.endpoint.accept_handshake(now.instant, &mut create_greeting);
         }
     }
 
-    /// Returns whether the worker's pressure excludes a peer with `admission`. It is checked before any signature.
+    /// Returns whether the worker's load excludes a peer with `admission`. It is checked before any signature.
     pub(super) fn is_excluded(&self, admission: &Admission, is_resuming: bool) -> bool {
-        let max_pressure = match admission {
-            Admission::Ticket(_) if !is_resuming => Pressure::None,
-            Admission::Pass(_) if !is_resuming && self.call_load.is_full() => Pressure::None,
-            Admission::Ticket(_) => Pressure::Overloaded,
-            Admission::Pass(_) => self.get_max_call_pressure(),
+        match admission {
+            Admission::Ticket(_) => self.viewer_count >= self.capacity.get_viewer_limit(&self.config, is_resuming),
+            Admission::Pass(_) if !is_resuming && self.call_load.is_full() => !self.is_open(),
+            Admission::Pass(_) => !self.has_capacity_for_call(),
             // Other relays and the publisher of a stream serve more viewers than this worker has.
-            _ => Pressure::Saturated,
-        };
-        self.capacity.get_pressure() > max_pressure
+            _ => false,
+        }
     }
 
-    /// Returns the highest pressure at which calls are admitted. Shedding viewers makes room for them, whereas a refused
-    /// party costs another handshake, and moves its call to another zone.
-    fn get_max_call_pressure(&self) -> Pressure {
-        if self.viewer_count > 0 && !self.call_load.is_full() { Pressure::Saturated } else { Pressure::Overloaded }
+    fn is_open(&self) -> bool {
+        self.capacity.limits().state == AdmissionState::Open
+    }
+
+    /// Shedding viewers makes room for a call, whereas a refused party costs another handshake, and moves its call to
+    /// another zone.
+    fn has_capacity_for_call(&self) -> bool {
+        self.capacity.limits().state < AdmissionState::Saturated || (self.viewer_count > 0 && !self.call_load.is_full())
     }
 
     /// Returns whether the worker has the capacity to start serving the stream `id`.
     pub(super) fn has_capacity_for_stream(&self, id: StreamKey) -> bool {
         match id {
-            StreamKey::Line(_) => self.capacity.get_pressure() <= self.get_max_call_pressure(),
-            StreamKey::Broadcast(_) => {
-                self.capacity.get_pressure() == Pressure::None && self.small_streams.has_room(self.streams.len())
-            }
+            StreamKey::Line(_) => self.has_capacity_for_call(),
+            StreamKey::Broadcast(_) => self.is_open() && self.small_streams.has_room(self.streams.len()),
         }
     }
 
-    /// Sheds and moves peers if that is due, and updates the load that handshakes state.
+    /// Updates the limits if that is due, and applies them to handshakes.
     pub(super) fn advance_capacity(&mut self, now: Now) {
         self.update_sibling_viewer_count();
-        let is_update_due = self.capacity.poll_timeout() <= now.instant;
-        if is_update_due {
+        if self.capacity.poll_timeout() <= now.instant {
+            self.update_capacity(now);
+        }
+        self.endpoint.set_viewer_queue_limit(now.instant, self.get_handshake_limit(true));
+        // The hellos of the latest handshakes are still on their way.
+        let handshake_count =
+            self.capacity.load_meter.period.handshake_count + self.endpoint.get_waiting_viewer_count();
+        let refuses_joiners = handshake_count >= self.get_handshake_limit(false);
+        self.endpoint.set_resumption_required(refuses_joiners);
+        // A worker that is short of CPU must not attract the viewers that all its siblings refuse.
+        self.update_refusal_hint(
+            !refuses_joiners && self.capacity.limits().video.is_none_or(|limit| limit.lowest_rate > 0.0),
+        );
+        let load = self.capacity.get_load(&self.config, self.viewer_count);
+        self.endpoint.set_load(if self.drain_deadline.is_some() { u32::MAX } else { load });
+    }
+
+    fn update_capacity(&mut self, now: Now) {
+        let peers = PeerLoad {
+            viewer_count: self.viewer_count,
+            call_bundle_count: self.call_load.take_bundle_count(),
+            is_congested: self.is_congested(),
+        };
+        let moves = self.capacity.update(now.instant, &self.config, &peers, &mut self.endpoint);
+        if self.capacity.is_balancing() {
             self.update_small_streams(now);
             self.close_silent_viewers(now);
             self.endpoint.update_resumption_keys(now);
         }
-        let is_congested = is_update_due && self.is_congested();
-        let actions =
-            self.capacity.advance(now.instant, &self.config, self.viewer_count, is_congested, &mut self.endpoint);
-        let viewer_queue_limit = self.get_viewer_queue_limit();
-        self.endpoint.set_viewer_queue_limit(now.instant, viewer_queue_limit);
-        let refuses_joiners = self.capacity.get_pressure() > Pressure::None;
-        self.endpoint.set_resumption_required(refuses_joiners);
-        // A worker that is short of CPU must not attract the viewers that all its siblings refuse.
-        self.update_refusal_hint(viewer_queue_limit == usize::MAX && !refuses_joiners);
-        if self.drain_deadline.is_some() {
-            return self.endpoint.set_load(u32::MAX);
+        if self.drain_deadline.is_none() {
+            self.shed_peers(now, self.capacity.limits().shed_count);
+            moves.inspect(|plan| self.redirect_viewers(plan));
         }
-        self.shed_peers(now, actions.shed_count);
-        self.suspend_video(actions.suspended_count);
-        if let Some(plan) = actions.moves {
-            self.redirect_viewers(&plan);
-        }
-        self.endpoint.set_load(self.capacity.get_load(&self.config, self.viewer_count));
     }
 
     /// Returns whether the egress budget withholds video, or many viewers lack it on a path that other traffic overloads.
@@ -160,7 +152,7 @@ impl RelayNode {
 
     /// Frees the slots of crashed viewers before their idle timeout, while others are refused.
     fn close_silent_viewers(&mut self, now: Now) {
-        if self.viewer_count < self.capacity.get_viewer_limit(&self.config) {
+        if self.viewer_count < self.capacity.get_viewer_limit(&self.config, false) {
             return;
         }
         // A paused process has not received what its viewers sent.
@@ -195,21 +187,10 @@ impl RelayNode {
         }
     }
 
-    /// Leaves out the video of the newest `count` viewers that have any, until their next keyframe.
-    fn suspend_video(&mut self, count: usize) {
-        let viewers = self.peers.iter().rev().filter(|(_, peer)| peer.grant.role == PeerRole::Viewer);
-        let suspended_viewers = viewers.filter(|(link, peer)| match self.streams.get_mut(&peer.stream) {
-            Some(Stream { service: Service::Broadcast(broadcast), .. }) => broadcast.suspend_video(**link),
-            _ => false,
-        });
-        if let suspended_count @ 1.. = suspended_viewers.take(count).count() {
-            self.endpoint.counters_mut().add("video_suspended", suspended_count as u64);
-        }
-    }
-
     /// Asks viewers in turn. While the egress is congested, it asks only those that lack video.
     fn redirect_viewers(&mut self, plan: &Plan) {
-        let is_congested = self.is_congested();
+        tracing::debug!(self.config.worker_index, plan.viewer_count, "asking viewers to move");
+        let is_congested = self.is_congested() || self.endpoint.get_viewer_rates().withholds_lowest_video;
         let is_affected =
             |link| !is_congested || self.endpoint.get_status(link).is_some_and(|status| status.is_congested);
         let older_peers = self.peers.range(..self.last_redirected).rev();

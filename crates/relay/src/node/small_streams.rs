@@ -33,6 +33,15 @@ impl SmallStreams {
         self.bundle_interval
     }
 
+    /// Returns for how long every turn has left datagrams unread.
+    pub fn get_backlog_duration(&self, now: Instant) -> Duration {
+        self.backlog_start.map_or(Duration::ZERO, |start| now - start)
+    }
+
+    pub fn has_unread_input(&self) -> bool {
+        self.backlog_start.is_some()
+    }
+
     /// Returns whether the worker has many broadcasts and unread datagrams.
     pub fn is_behind(&self) -> bool {
         !self.bundle_interval.is_zero() && self.backlog_start.is_some()

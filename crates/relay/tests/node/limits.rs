@@ -1,4 +1,4 @@
-//! The limit on the links of one ticket.
+//! The limits on the links and the resumption tokens of one ticket.
 
 use blindrelay_session::message::Refusal;
 
@@ -18,4 +18,22 @@ fn each_ticket_of_one_key_gets_16_links() {
         let link = network.request_admission(channel, Admission::Ticket(ticket), &identity);
         assert!(network.messages.contains(&(link, Message::create_refusal(Refusal::Full))));
     }
+}
+
+#[test]
+fn further_links_of_a_ticket_get_no_further_resumption_tokens() {
+    let mut network = Network::with_viewer_limit(100);
+    let identity = Identity::generate(&mut network.entropy);
+    let (subscriber, serial) = (SubscriberId([1; 16]), Serial(1));
+    let ticket = Ticket { channel: CHANNEL, subscriber, serial, expiry: EXPIRY, identity: *identity.public() };
+    let ticket = network.issue_signer(Role::Administrator).sign(ticket);
+    let [first_link, second_link] =
+        [(); 2].map(|()| network.connect(CHANNEL, Admission::Ticket(ticket.clone()), &identity));
+    let targets = vec![network.hostile_identity.public().exchange.into()];
+    let [first, second, other] = [first_link, second_link, network.connect_viewer()].map(|link| {
+        network.send_message(link, &Message::ResumptionRequest(targets.clone()));
+        let Some(Message::ResumptionGrant(grant)) = network.find_messages(link).last() else { panic!("no grant") };
+        grant.clone().into_tokens(&targets)[&targets[0]].create_proof(&[0; 32])
+    });
+    assert!(first == second && first != other);
 }

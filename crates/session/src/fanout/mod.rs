@@ -174,11 +174,6 @@ impl Fanout {
         }
     }
 
-    /// Leaves out the video of the viewer at `link` until the next keyframe, and returns whether it had any.
-    pub fn suspend_video(&mut self, link: LinkId) -> bool {
-        self.feeds.get_mut(&link).is_some_and(|feed| feed.suspend_video(&self.cache))
-    }
-
     /// Stops feeding `link`.
     pub fn unsubscribe(&mut self, link: LinkId) {
         if let Some((index, ..)) = self.feeds.swap_remove_full(&link) {

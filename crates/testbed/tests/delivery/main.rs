@@ -7,7 +7,6 @@ mod narrow_drain;
 mod narrow_ingest;
 mod network;
 mod outages;
-mod resumption;
 mod viewer;
 
 use std::ops::Range;

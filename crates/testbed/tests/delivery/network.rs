@@ -138,10 +138,6 @@ impl Network {
         self.relays[usize::from(address.port()) - 1].set_default(direction, link);
     }
 
-    pub fn relays_mut(&mut self) -> impl Iterator<Item = (SocketAddr, &mut RelayNode)> {
-        (1..).map(get_address).zip(self.relays.iter_mut().map(Impaired::node_mut))
-    }
-
     pub fn drain_relay(&mut self, address: SocketAddr) {
         self.relays[usize::from(address.port()) - 1].node_mut().start_drain(self.now);
     }

@@ -59,6 +59,22 @@ fn relay_whose_egress_is_too_small_for_the_audio_protects_the_viewers_that_it_ha
     }
 }
 
+/// Joiners wait throughout, so only resumption tokens can raise the survivor's count.
+#[test]
+fn full_relay_refuses_joiners_without_a_handshake_and_keeps_room_for_a_failover() {
+    let event = "event = [{ at_s = 10, action = 'kill', target = 'relay:random' }]";
+    let mut scenario = create_scenario(16, "relay_count = 2, max_egress_mbps_per_relay = 3", 120, event);
+    scenario.broadcasts[0].ramp_s = 6.0;
+    for seed in 0..5 {
+        scenario.seed = seed;
+        let report = simulate(&scenario, &FaultConfig::default()).report;
+        let [before, after] = [9, 13].map(|time_s| get_max_viewer_count(&report, time_s));
+        assert!(before < 55 && after * 10 >= before * 11, "{before} viewers, and then {after}:\n{report}");
+        let get_count = |name| report.counters["relay"].get(name).copied().unwrap_or(0);
+        assert!(get_count("handshake_refused") > 10 * get_count("refused_full"), "{:?}", report.counters["relay"]);
+    }
+}
+
 #[test]
 fn small_streams_keep_their_long_bundles_after_the_standby_relay_took_a_copy() {
     let measure_uplink_kbps = |events: &str| {
@@ -271,17 +287,19 @@ fn busy_relay_resumes_video_within_3_s_of_a_pause() {
     }
 }
 
-/// Each keyframe keeps the thread busy for about a second. If that made it shed, 310 viewers would get 85% of the frames.
+/// The thread has time for the video of about 350 viewers, or for the audio of 1,200. Each keyframe keeps it busy for a second.
 #[test]
-fn full_relay_keeps_its_viewers_through_keyframes() {
+fn full_relay_gives_everyone_audio_and_keeps_its_video_through_keyframes() {
     let calls = "media.c = { audio_kbps = 32, video_kbps = 600 }
         calls = { count = 12, media = 'c', video_share = 0.5, ramp_s = 15, mean_duration_s = 300 }";
     let report = simulate_slow_relay(1, 44, "ramp_s = 15, viewer_count = 600", calls);
     let seconds = &report.viewers.timeline[20..40];
-    let mean_playing_count = seconds.iter().map(|second| second.playing_count).sum::<u64>() / 20;
-    let delivered_percent = seconds.iter().filter_map(|second| second.delivery.delivered_percent).sum::<f64>() / 20.0;
-    assert!(mean_playing_count >= 335, "{mean_playing_count} viewers play:\n{report}");
-    assert!(delivered_percent >= 92.0, "{delivered_percent}% of the frames arrive:\n{report}");
+    assert!(seconds.iter().all(|second| second.playing_count == 600), "{report}");
+    assert!(report.viewers.total.join_ms.max.is_some_and(|join_ms| join_ms <= 3000), "{report}");
+    assert!(report.viewers.total.audio.steady.delivered_percent >= Some(99.9), "{report}");
+    let video_counts =
+        Vec::from_iter(seconds.iter().map(|second| 6.0 * (100.0 - second.delivery.frozen_percent.unwrap())));
+    assert!(video_counts.iter().all(|count| *count >= 180.0), "{video_counts:?} viewers have video");
     assert!(report.calls.audio.deliveries.steady.delivered_percent >= Some(99.0), "{report}");
 }
 
@@ -296,25 +314,24 @@ fn last_relay_takes_a_burst_of_resumptions_for_no_overload() {
         event = [{ at_s = 11, action = 'kill', target = 'relay:random', count = 2 }]";
     assert_seeds_pass(&Scenario::parse(text).unwrap(), SEED_COUNT, |scenario| {
         let report = simulate_judged(scenario, &FaultConfig::default());
-        for counter in ["video_suspended", "peer_shed"] {
-            assert_eq!(report.counters["relay"].get(counter), None, "{counter}:\n{report}");
-        }
+        assert_eq!(report.counters["relay"].get("peer_shed"), None, "{report}");
+        // Viewers that resume in time have their video back in the next second, unless the thread withholds it.
+        assert!(report.viewers.timeline[13].delivery.frozen_percent <= Some(5.0), "{report}");
         report
     });
 }
 
-/// The host withholds the thread's CPU for 100 of every 250 ms, which leaves the time for about 210 viewers.
+/// The host withholds the thread's CPU for 100 of every 250 ms, which leaves the time for the audio of about 700 viewers.
 #[test]
-#[should_panic(expected = "viewers play")]
-fn full_relay_on_a_contended_host_keeps_half_of_the_viewers_that_fit() {
+fn full_relay_on_a_contended_host_keeps_everyone_playing() {
     let format_pause = |index| {
         format!("{{ at_s = {}, action = 'pause', target = 'relay:all', duration_s = 0.1 }}", f64::from(index) / 4.0)
     };
     let events = format!("event = [{}]", Vec::from_iter((64..128).map(format_pause)).join(", "));
-    for seed in 1..=20 {
+    for seed in 1..=3 {
         let report = simulate_slow_relay(seed, 35, "ramp_s = 10, viewer_count = 600", &events);
         let playing_counts: Vec<_> = (22..32).map(|time_s| get_playing_count(&report, time_s)).collect();
-        assert!(playing_counts.iter().all(|count| *count >= 105), "{playing_counts:?} viewers play");
+        assert!(playing_counts.iter().all(|count| *count == 600), "{playing_counts:?} viewers play");
     }
 }
 

@@ -1,113 +1,74 @@
 //! The budget that the links of one endpoint share.
 //!
 //! A bottleneck that many links pass, such as a relay's uplink, spreads no single link's trains. So the links vote on
-//! whether they see it. The endpoint then sends fewer datagrams, and if that is not enough, the budget takes layers
-//! from the newest links until the rest fit.
+//! whether they see it. The endpoint then sends fewer datagrams, and if that is not enough, the budget caps their layers.
+//! So do a configured limit, the owner's limit of the video, and the [`RemoteBudget`].
 
 use std::time::Duration;
 
 use blindrelay_proto::Instant;
-use blindrelay_proto::timeouts::REPORT_INTERVAL;
 
-use super::sample::Sample;
+use super::Controller;
+use super::allocation::{CapMode, VideoRequest, allocate_steps, sum_step_rates};
+use super::remote_budget::RemoteBudget;
 use super::shared_limit::{Demand, EgressDemands, SharedLimit};
-use super::{Controller, MIN_SHARED_QUEUE_DELAY_S, TARGET_DELAY_S};
+use super::votes::{OVERLOAD_DURATION, UPDATE_INTERVAL, VOTE_DECAY, VOTE_WINDOW, Vote, get_growth};
 
-const UPDATE_INTERVAL: Duration = Duration::from_millis(250);
-/// Votes lose this share of their weight in each update.
-const VOTE_DECAY: f64 = 0.4;
 /// An overload needs this many links with media, this mean vote, and this many standard deviations of random votes.
 const MIN_LINK_COUNT: usize = 10;
 const MIN_MEAN_VOTE: f64 = 0.3;
 const MIN_DEVIATION_COUNT: f64 = 4.0;
-/// A link votes only if it has recently been free of decreases for this long, or since its start for that.
-const VOTE_WINDOW: Duration = Duration::from_secs(5);
-const MIN_VOTER_AGE: Duration = Duration::from_millis(1500);
-/// Runs of losses on a link within P5's limits rarely take this share of a sample.
-const OVERFLOW_LOSS: f64 = 0.5;
-/// The weight of a vote on such a loss or on a shared queue, which are no chance.
-const CERTAIN_WEIGHT: i8 = 2;
-/// A queue does not vote while its delay falls by this much each second.
-const MIN_DRAIN_RATE: f64 = 0.1;
 /// The first votes for an overload lower the budget only if the mean queue delay exceeds this.
 const MAX_TRIAL_DELAY_S: f64 = 0.3;
 /// A decrease leaves room to drain the queue in this time.
 const DRAIN_DURATION_S: f64 = 2.0;
 /// The duration of an overload that `record_overload` reports.
 const BRIEF_OVERLOAD_DURATION: Duration = Duration::from_secs(1);
-/// The endpoint counts as overloaded for this long after the last votes for that.
-const OVERLOAD_DURATION: Duration = Duration::from_secs(10);
-/// Its links then return to their usual load one by one in this time, so that a bottleneck fills again only slowly.
+/// After `OVERLOAD_DURATION`, the links return to their usual load one by one in this time, so that a bottleneck fills again only slowly.
 const RECOVERY_DURATION: Duration = Duration::from_secs(16);
 /// The budget's share of a bottleneck. The rest is for keyframes, which all links send at once.
 const BOTTLENECK_SHARE: f64 = 0.8;
-/// At `t` after its decrease, a budget that is in use grows by the share `t² / GROWTH_S³` each second: by a fifth in
-/// 5 s, and from the audio's rate to that of twenty times as much video in 13 s.
-const GROWTH_S: f64 = 6.0;
 /// A learned budget ends when it exceeds the demand by this factor.
 const MAX_SPARE_RATIO: f64 = 1.5;
 /// Keeps rounding from taking the last protected layer.
 const ROUNDING_MARGIN: f64 = 1.001;
 
-/// One link's evidence of a shared bottleneck.
-#[derive(Clone, Copy, Debug)]
-pub struct Vote {
-    /// Positive for it, negative against it, or 0.
-    weight: i8,
-    /// The time since the link's last vote. A link in trouble reports more often, and must not count more for that.
-    duration_s: f32,
-    /// The evidence is about the packets that were sent from this time on.
-    start: Instant,
+/// The classes of links, in the order in which they get video. Both classes of viewers get each step together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum LinkClass {
+    /// Only a configured limit takes its layers.
+    Protected,
+    Unbatched,
+    Viewer,
+    RemoteViewer,
 }
 
-/// The part of a link's controller that votes.
-pub struct Voter {
-    start: Instant,
-    last_vote: Instant,
-    vote_end: Instant,
-    last_delay_s: f64,
-    delivery_rate: f64,
+/// An owner's limit of the video of all batched links, in wire bytes per second.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct VideoLimit {
+    /// The most that they get with higher renditions.
+    pub rate: f64,
+    /// The most that they get without. It is at least `rate`.
+    pub lowest_rate: f64,
+    /// Whether a rendition beyond the limit stops at once, instead of at a keyframe of a lower one.
+    pub is_urgent: bool,
 }
 
-impl Voter {
-    pub fn new(now: Instant) -> Self {
-        Self { start: now, last_vote: now, vote_end: now, last_delay_s: 0.0, delivery_rate: 0.0 }
-    }
+impl VideoLimit {
+    const NONE: Self = Self { rate: f64::INFINITY, lowest_rate: f64::INFINITY, is_urgent: false };
+}
 
-    /// A new link, and one that overflows a bottleneck of its own again and again, vote only on queues.
-    /// One whose trains show a bottleneck of its own does not vote.
-    /// Random loss, jitter and a longer route give as many votes against as for.
-    pub fn cast_vote(&mut self, sample: &Sample, decrease_time: Instant) -> Option<Vote> {
-        self.delivery_rate += (sample.delivery_rate - self.delivery_rate) * sample.duration_s.min(1.0);
-        let min_age = if decrease_time == self.start { MIN_VOTER_AGE } else { VOTE_WINDOW };
-        if sample.now > decrease_time + min_age {
-            self.vote_end = sample.now + VOTE_WINDOW;
-        }
-        let duration = (sample.now - self.last_vote).min(REPORT_INTERVAL);
-        if duration < UPDATE_INTERVAL.mul_f32(0.75) {
-            return None;
-        }
-        self.last_vote = sample.now;
-        let last_delay_s = std::mem::replace(&mut self.last_delay_s, sample.min_delay_s);
-        let standing_delay_s = last_delay_s.min(sample.min_delay_s);
-        let growth_s = sample.min_delay_s - last_delay_s;
-        let weight = if standing_delay_s > MIN_SHARED_QUEUE_DELAY_S {
-            CERTAIN_WEIGHT * i8::from(growth_s > -MIN_DRAIN_RATE * sample.duration_s)
-        } else if sample.lost_count > sample.expected_count * OVERFLOW_LOSS {
-            CERTAIN_WEIGHT
-        } else {
-            let has_queue = standing_delay_s > TARGET_DELAY_S;
-            let is_queue_decisive = has_queue && (sample.tail_loss_count == 0.0 || growth_s > TARGET_DELAY_S / 4.0);
-            let evidence = if is_queue_decisive { growth_s } else { sample.tail_loss_count };
-            i8::from(evidence > 0.0) - i8::from(evidence < 0.0)
-        };
-        let may_vote = (sample.now < self.vote_end && sample.has_small_share()) || sample.has_shared_queue();
-        Some(Vote {
-            weight: if may_vote { weight } else { 0 },
-            duration_s: duration.as_secs_f32(),
-            start: sample.start,
-        })
-    }
+/// The media of an endpoint's batched links, in wire bytes per second.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct ViewerRates {
+    /// Layer 0.
+    pub base: f64,
+    /// The video that the budget allows.
+    pub granted_video: f64,
+    /// The video that the links would send or probe without the budget.
+    pub sought_video: f64,
+    /// Whether a limit of the whole endpoint leaves a link without video.
+    pub withholds_lowest_video: bool,
 }
 
 /// Exponentially decayed sums over votes, each multiplied by its duration.
@@ -131,8 +92,19 @@ pub struct EgressBudget {
     overload_end: Instant,
     recovery_end: Instant,
     is_congested: bool,
+    /// Whether `learned_rate` causes that, rather than the configured limit.
+    is_learned_rate_reached: bool,
     /// The share of the granted rate that the links of all endpoints of `limit` need without video.
     base_share: f64,
+    /// The owner's limit of the batched links' video.
+    video_limit: Option<VideoLimit>,
+    viewer_rates: ViewerRates,
+    /// What new feeds may take until the next update: at any layer, and at the lowest video, which displaces higher renditions.
+    spare_rate: f64,
+    lowest_spare_rate: f64,
+    /// Whether a link has a cap or is remote, so that the updates must go on.
+    has_capped_links: bool,
+    remote: RemoteBudget,
 }
 
 impl EgressBudget {
@@ -148,7 +120,14 @@ impl EgressBudget {
             overload_end: Instant::ZERO,
             recovery_end: Instant::ZERO,
             is_congested: false,
+            is_learned_rate_reached: false,
             base_share: 0.0,
+            video_limit: None,
+            viewer_rates: ViewerRates::default(),
+            spare_rate: f64::INFINITY,
+            lowest_spare_rate: f64::INFINITY,
+            has_capped_links: false,
+            remote: RemoteBudget::default(),
         }
     }
 
@@ -170,9 +149,46 @@ impl EgressBudget {
         self.is_congested
     }
 
-    /// Returns whether a new feed must wait for a grant, because this endpoint or one that shares its limit is congested.
-    pub fn withholds_new_feeds(&self) -> bool {
-        self.is_congested || self.limit.as_ref().is_some_and(SharedLimit::is_congested)
+    pub fn set_video_limit(&mut self, now: Instant, limit: Option<VideoLimit>) {
+        self.video_limit = limit;
+        if limit.is_some() {
+            self.next_update = now;
+        }
+    }
+
+    pub fn viewer_rates(&self) -> ViewerRates {
+        self.viewer_rates
+    }
+
+    /// Caps the new feed of the batched `link` to what the last update has left. The viewers of a failed relay arrive
+    /// together, and would fill a queue before the next one.
+    pub fn admit_feed(&mut self, now: Instant, link: &mut Controller, class: LinkClass) {
+        let request = link.get_video_request(now);
+        let needs_probe = self.is_learned_rate_reached || (now < self.recovery_end && self.learned_rate.is_finite());
+        let (shared_rate, shared_lowest_rate) =
+            self.limit.as_ref().map_or((f64::INFINITY, f64::INFINITY), |limit| limit.get_spare_rates(BOTTLENECK_SHARE));
+        let mut step_count = match request.get_video_rate() {
+            _ if needs_probe => 0,
+            rate if rate <= self.spare_rate.min(shared_rate) => request.step_count,
+            _ => {
+                request.step_count.min((request.step_rates[0] <= self.lowest_spare_rate.min(shared_lowest_rate)).into())
+            }
+        };
+        let mut is_urgent = step_count < request.step_count;
+        if class == LinkClass::RemoteViewer {
+            step_count = step_count.min(self.remote.get_initial_step_count());
+            is_urgent |= self.remote.is_overloaded(now);
+        }
+        let grant = VideoRequest { step_count, ..request };
+        if let Some(limit) = &self.limit {
+            limit.add_feed(&grant);
+        }
+        self.spare_rate -= grant.get_video_rate();
+        self.lowest_spare_rate -= VideoRequest { step_count: step_count.min(1), ..request }.get_video_rate();
+        if step_count < request.step_count || class == LinkClass::RemoteViewer {
+            link.cap_steps(now, Some(step_count), CapMode { is_urgent, needs_probe });
+            self.has_capped_links = true;
+        }
     }
 
     /// Returns whether every link should send as few datagrams and as little redundancy as it can.
@@ -186,11 +202,6 @@ impl EgressBudget {
             || (now < self.recovery_end && self.recovery_end - now > RECOVERY_DURATION / 256 * phase.into())
     }
 
-    /// Returns whether any link does.
-    pub fn is_recovering(&self, now: Instant) -> bool {
-        self.is_link_overloaded(now, 0)
-    }
-
     pub fn base_share(&self) -> f64 {
         self.base_share
     }
@@ -201,7 +212,10 @@ impl EgressBudget {
     }
 
     /// Ignores a vote on packets that were sent before the last decrease.
-    pub fn record_vote(&mut self, vote: Vote) {
+    pub fn record_vote(&mut self, vote: Vote, class: LinkClass) {
+        if class == LinkClass::RemoteViewer {
+            self.remote.record_vote(vote);
+        }
         if vote.start < self.decrease_time {
             return;
         }
@@ -227,34 +241,21 @@ impl EgressBudget {
         if now < self.next_update {
             return false;
         }
-        self.next_update = now + UPDATE_INTERVAL;
+        // An owner that limits the video triggers the updates.
+        self.next_update = now + if self.video_limit.is_some() { 2 * UPDATE_INTERVAL } else { UPDATE_INTERVAL };
         let Tally { count, sum, variance } = self.tally;
         self.has_overload_votes = sum > (count * MIN_MEAN_VOTE).max(MIN_DEVIATION_COUNT * variance.sqrt());
         let weight = if self.has_overload_votes { 0.0 } else { 1.0 - VOTE_DECAY };
         self.tally = Tally { count: count * weight, sum: sum * weight, variance: variance * weight * weight };
-        self.limit.is_some() || self.learned_rate.is_finite() || self.has_overload_votes
+        let has_limit = self.limit.is_some() || self.video_limit.is_some() || self.spare_rate.is_finite();
+        has_limit || self.has_capped_links || self.has_overload_votes
     }
 
-    /// Adjusts the budget and divides it. The controllers that come first in `links` keep their layers, and
-    /// only a configured limit takes those of the first `protected_count`. The first `unbatched_count` also precede the video
-    /// of the other endpoints that share the limit.
-    pub fn update_links(
-        &mut self,
-        now: Instant,
-        links: &mut [&mut Controller],
-        protected_count: usize,
-        unbatched_count: usize,
-    ) {
-        let next_update = self.next_update;
-        let get_demand = |link: &&mut Controller| link.layers.get_sought_rate(next_update) / link.media_share;
-        let get_base_demand = |link: &&mut Controller| link.layers.get_base_rate() / link.media_share;
-        let demand: f64 = links.iter().map(get_demand).sum();
-        let base_demand: f64 = links.iter().map(get_base_demand).sum();
-        let priority_demand: f64 =
-            links[..unbatched_count].iter().map(|link| get_demand(link) - get_base_demand(link)).sum();
-        let delivery_rate: f64 = links.iter().map(|link| link.voter.delivery_rate).sum();
+    /// Adjusts `learned_rate` to the votes of `links`, which seek `demand`.
+    fn update_learned_rate(&mut self, now: Instant, links: &[(LinkClass, &mut Controller)], demand: f64) {
+        let delivery_rate: f64 = links.iter().map(|(_, link)| link.voter.delivery_rate).sum();
         if links.len() >= MIN_LINK_COUNT && self.has_overload_votes {
-            let delay_s = links.iter().map(|link| link.voter.last_delay_s).sum::<f64>() / links.len() as f64;
+            let delay_s = links.iter().map(|(_, link)| link.voter.last_delay_s).sum::<f64>() / links.len() as f64;
             // Fewer datagrams may suffice. Behind a long queue the links have tried that by themselves.
             if self.is_overloaded(now) || delay_s > MAX_TRIAL_DELAY_S {
                 let bottleneck_rate = delivery_rate.min(demand).min(self.learned_rate);
@@ -266,45 +267,75 @@ impl EgressBudget {
         } else if self.learned_rate > demand * MAX_SPARE_RATIO {
             self.learned_rate = f64::INFINITY;
         } else {
-            let elapsed_s = (now - self.decrease_time).as_secs_f64();
-            self.learned_rate *= 1.0 + UPDATE_INTERVAL.as_secs_f64() * elapsed_s.powi(2) / GROWTH_S.powi(3);
+            self.learned_rate *= get_growth(now - self.decrease_time);
             if now > self.decrease_time + VOTE_WINDOW {
                 // What has been delivered without votes passes the bottleneck.
                 self.learned_rate = self.learned_rate.max(delivery_rate * BOTTLENECK_SHARE);
             }
         }
+    }
+
+    /// Adjusts the budget and divides it among `links`, which are sorted by class and then by age.
+    pub fn update_links(&mut self, now: Instant, links: &mut [(LinkClass, &mut Controller)]) {
+        let [unbatched_start, viewer_start, remote_start] =
+            [LinkClass::Unbatched, LinkClass::Viewer, LinkClass::RemoteViewer]
+                .map(|class| links.partition_point(|(other_class, _)| *other_class < class));
+        let mut requests: Vec<_> =
+            links.iter().map(|(_, link)| link.get_video_request(now + UPDATE_INTERVAL)).collect();
+        let has_remote_overflow = self.remote.limit_requests(now, &mut requests[remote_start..]);
+        let sum_video_rates =
+            |requests: &[VideoRequest]| requests.iter().map(VideoRequest::get_video_rate).sum::<f64>();
+        let base_rate: f64 = requests.iter().map(|request| request.base_rate).sum();
+        let priority_rate = sum_video_rates(&requests[..viewer_start]);
+        let step_rates = sum_step_rates(&requests[viewer_start..]);
+        let sought_rate: f64 = step_rates.iter().sum();
+        let total_rate = base_rate + priority_rate + sought_rate;
+
+        self.update_learned_rate(now, links, total_rate);
         // A lower budget would take nothing more from the links, and would take longer to grow back.
-        let (protected_links, other_links) = links.split_at(protected_count);
-        let min_rate: f64 = protected_links.iter().map(get_demand).chain(other_links.iter().map(get_base_demand)).sum();
+        let min_rate = base_rate + sum_video_rates(&requests[..unbatched_start]);
         self.learned_rate = self.learned_rate.max(min_rate * ROUNDING_MARGIN);
-        let first_rate = (base_demand + priority_demand) / BOTTLENECK_SHARE;
-        let available_rate = self.limit.as_ref().map_or(f64::INFINITY, |limit| limit.get_available_rate(first_rate));
-        let rate = self.learned_rate.min(available_rate * BOTTLENECK_SHARE);
-        let siblings = self.limit.as_ref().map(SharedLimit::get_sibling_demand).unwrap_or_default();
-        let sibling_rate = (siblings.base_rate + siblings.priority_rate + siblings.granted_rate) * BOTTLENECK_SHARE;
-        let total_base_demand = base_demand + siblings.base_rate * BOTTLENECK_SHARE;
-        self.base_share = (total_base_demand / (demand.min(rate) + sibling_rate).max(1.0)).min(1.0);
-        self.is_congested = demand > rate;
-        let mut granted_rate = demand;
-        if self.is_congested {
-            let mut spare_rate = rate - base_demand;
-            for link in links {
-                let base_rate = link.layers.get_base_rate();
-                let layer_rate = link.layers.apply_budget(now, next_update, base_rate + spare_rate * link.media_share);
-                spare_rate -= (layer_rate - base_rate) / link.media_share;
-                link.update_policy(now);
-            }
-            granted_rate = rate - spare_rate;
-        } else {
-            links.iter_mut().for_each(|link| link.layers.remove_budget());
+        let mut demand = Demand { base_rate, priority_rate, step_rates, granted_rate: 0.0 };
+        let available_rate = self.limit.as_ref().map(|limit| limit.get_available_rate(&demand, BOTTLENECK_SHARE));
+        let rate = self.learned_rate.min(available_rate.unwrap_or(f64::INFINITY));
+        self.is_congested = total_rate > rate;
+        self.is_learned_rate_reached = self.is_congested && rate == self.learned_rate;
+
+        let mut video_rate = rate - base_rate;
+        for request in requests[..viewer_start].chunks_mut(1) {
+            allocate_steps(request, video_rate);
+            video_rate -= sum_video_rates(request);
+        }
+        let owner_limit = self.video_limit.unwrap_or(VideoLimit::NONE);
+        let lowest_rate = video_rate.min(owner_limit.lowest_rate);
+        let video_rate = video_rate.min(owner_limit.rate).max(lowest_rate.min(step_rates[0]));
+        let short_step = allocate_steps(&mut requests[viewer_start..], video_rate);
+        let is_short = short_step.is_some();
+        demand.granted_rate = sum_video_rates(&requests[viewer_start..]);
+        self.viewer_rates = ViewerRates {
+            base: requests[viewer_start..].iter().map(|request| request.base_rate).sum(),
+            granted_video: demand.granted_rate,
+            sought_video: sought_rate,
+            withholds_lowest_video: short_step == Some(0),
+        };
+        (self.spare_rate, self.lowest_spare_rate) = (video_rate - demand.granted_rate, lowest_rate - step_rates[0]);
+        self.has_capped_links = self.is_congested || is_short || remote_start < links.len();
+        for ((class, link), request) in links.iter_mut().zip(&requests) {
+            let is_remote = *class == LinkClass::RemoteViewer;
+            let is_capped = self.is_congested || is_remote || (is_short && *class == LinkClass::Viewer);
+            let is_urgent = *class < LinkClass::Viewer
+                || owner_limit.is_urgent
+                || self.decrease_time == now
+                || (is_remote && has_remote_overflow);
+            link.cap_steps(
+                now,
+                is_capped.then_some(request.step_count),
+                CapMode { is_urgent, needs_probe: self.is_learned_rate_reached },
+            );
         }
         if let Some(limit) = &self.limit {
-            limit.set_congested(demand > available_rate * BOTTLENECK_SHARE);
-            limit.set_demand(Demand {
-                base_rate: base_demand / BOTTLENECK_SHARE,
-                priority_rate: priority_demand / BOTTLENECK_SHARE,
-                granted_rate: (granted_rate - base_demand - priority_demand).max(0.0) / BOTTLENECK_SHARE,
-            });
+            limit.set_demand(demand);
+            self.base_share = limit.get_base_share(BOTTLENECK_SHARE);
         }
     }
 }

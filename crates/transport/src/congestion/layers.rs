@@ -5,6 +5,7 @@ use std::time::Duration;
 use blindrelay_proto::Instant;
 use blindrelay_proto::bundle::MAX_LAYER_COUNT;
 
+use super::allocation::{CapMode, VideoRequest};
 use super::bucket::{Change, fits_link, get_probe_target};
 use super::sample::Sample;
 use super::{TARGET_DELAY_S, get_media_share};
@@ -67,6 +68,10 @@ pub struct LayerSelector {
     max_layer: u8,
     /// The highest layer that the endpoint's budget has room for.
     budget_layer: u8,
+    /// The layer that the link carried before the budget lowered it, or 0. It returns without a probe.
+    proven_layer: u8,
+    /// The layer that may continue until the next keyframe of `max_layer`, or 0.
+    continued_layer: u8,
     /// Whether the layer has been lowered since the feed started.
     has_lowered: bool,
     /// A low-discrepancy sequence, which scales the waits before probes.
@@ -89,6 +94,8 @@ impl LayerSelector {
             demand: MediaDemand::default(),
             max_layer: 0,
             budget_layer: u8::MAX,
+            proven_layer: 0,
+            continued_layer: 0,
             has_lowered: false,
             wait_phase: seed,
             narrow_rate: 0.0,
@@ -160,23 +167,49 @@ impl LayerSelector {
         self.find_probed_layer(now).filter(|layer| *layer <= self.budget_layer.into()).map(|layer| self.get_rate(layer))
     }
 
-    /// Returns the rate of the layer that the link sends, or that it would probe by `time`.
-    pub fn get_sought_rate(&self, time: Instant) -> f64 {
-        self.find_probed_layer(time).map_or(self.get_source_rate(), |layer| self.get_rate(layer))
+    /// Returns the highest layer that a feed need not interrupt.
+    pub fn get_continued_layer(&self) -> usize {
+        self.max_layer.max(self.continued_layer).into()
     }
 
-    /// Limits the link to the highest layer that it seeks by `time` and that fits `max_rate`. Returns that layer's rate.
-    pub fn apply_budget(&mut self, now: Instant, time: Instant, max_rate: f64) -> f64 {
-        let layer = self.find_layer(self.find_probed_layer(time).unwrap_or(self.max_layer()), max_rate);
-        self.budget_layer = layer as u8;
-        if layer < self.find_layer(self.max_layer(), f64::INFINITY) {
-            self.lower_layer(now, layer);
+    fn iterate_video_layers(&self) -> impl Iterator<Item = usize> {
+        (1..MAX_LAYER_COUNT).filter(|layer| self.demand.layer_rates[*layer] > 0.0)
+    }
+
+    /// Returns what the link would send or probe by `time` without a cap. `media_share` of its wire rate is media.
+    pub fn get_video_request(&self, time: Instant, media_share: f64) -> VideoRequest {
+        let active_layer = self.find_probed_layer(time).unwrap_or(self.max_layer());
+        let held_layer = if self.budget_layer == u8::MAX { self.max_layer } else { self.budget_layer };
+        let mut rate = self.get_base_rate();
+        let mut request = VideoRequest { base_rate: rate / media_share, ..VideoRequest::default() };
+        for layer in
+            self.iterate_video_layers().take_while(|layer| *layer <= active_layer.max(self.proven_layer.into()))
+        {
+            let step_rate = (self.get_rate(layer) - rate).max(0.0);
+            rate += step_rate;
+            request.step_rates[request.step_count] = step_rate / media_share;
+            request.step_count += 1;
+            request.held_count += usize::from(layer <= held_layer.into());
         }
-        self.get_rate(layer)
+        request
     }
 
-    pub fn remove_budget(&mut self) {
-        self.budget_layer = u8::MAX;
+    /// Limits the link to the lowest `step_count` video layers on offer.
+    pub fn cap_steps(&mut self, now: Instant, step_count: Option<usize>, mode: CapMode) {
+        let find_cap = |count| self.iterate_video_layers().take(count).last().unwrap_or(0) as u8;
+        self.budget_layer = step_count.map_or(u8::MAX, find_cap);
+        if usize::from(self.budget_layer) < self.find_layer(self.max_layer(), f64::INFINITY) {
+            let layers = (self.proven_layer.max(self.max_layer), self.continued_layer.max(self.max_layer));
+            self.lower_layer(now, self.budget_layer.into());
+            (self.proven_layer, self.continued_layer) = layers;
+        }
+        if mode.needs_probe {
+            self.proven_layer = 0;
+        }
+        self.max_layer = self.max_layer.max(self.proven_layer.min(self.budget_layer));
+        if mode.is_urgent || self.budget_layer == 0 {
+            self.continued_layer = 0;
+        }
     }
 
     pub fn select_layer(&mut self, input: &LayerInput<'_>, config: &LinkConfig) {
@@ -274,6 +307,7 @@ impl LayerSelector {
             self.lower_time = now;
         }
         self.max_layer = layer as u8;
+        (self.proven_layer, self.continued_layer) = (0, 0);
         self.has_lowered = true;
         self.schedule_probe(now, MAX_PROBE_WAIT_S);
     }

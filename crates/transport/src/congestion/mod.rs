@@ -4,6 +4,7 @@
 //! [`SendPolicy`]. Rates are in bytes per second, lengths in bytes, and `f64` durations in seconds.
 //! `docs/architecture.md` defines the terms.
 
+mod allocation;
 mod arrivals;
 mod bucket;
 mod budget;
@@ -11,11 +12,13 @@ mod delay;
 mod layers;
 mod loss;
 mod pacer;
+mod remote_budget;
 mod sample;
 mod send_interval;
 mod shared_limit;
 #[cfg(test)]
 mod tests;
+mod votes;
 mod windowed;
 
 use std::time::Duration;
@@ -25,18 +28,21 @@ use blindrelay_proto::node::MAX_DATAGRAM_LENGTH;
 use blindrelay_proto::timeouts::MAX_ROUND_TRIP;
 
 pub(crate) use arrivals::{Arrivals, ArrivedPacket};
-pub(crate) use budget::{EgressBudget, Vote};
+pub(crate) use budget::{EgressBudget, LinkClass};
+pub use budget::{VideoLimit, ViewerRates};
 pub use layers::MediaDemand;
 pub(crate) use pacer::{Pacer, TIMER_TICK_S};
 pub(crate) use send_interval::SendInterval;
 pub use shared_limit::EgressDemands;
+pub(crate) use votes::Vote;
 
+use self::allocation::{CapMode, VideoRequest};
 use self::bucket::BucketFit;
-use self::budget::Voter;
 use self::delay::RoundTrip;
 use self::layers::{LayerInput, LayerSelector};
 use self::loss::LossEstimator;
 use self::sample::{Sample, Sampler};
+use self::votes::Voter;
 use crate::LinkConfig;
 use crate::packet::ArrivalReport;
 
@@ -78,6 +84,8 @@ pub struct SendPolicy {
     pub repair_loss: f64,
     /// The highest layer that fits the path.
     pub max_layer: usize,
+    /// A feed may keep a layer up to this one until the next keyframe of `max_layer`.
+    pub max_continued_layer: u8,
     /// During a probe, padding fills the link up to this rate. Otherwise it is 0.
     pub padding_rate: f64,
 }
@@ -126,6 +134,7 @@ impl Controller {
             burst_length: bucket.get_burst_length(),
             repair_loss: loss.link_loss(),
             max_layer: 0,
+            max_continued_layer: 0,
             padding_rate: 0.0,
         };
         Self {
@@ -247,9 +256,16 @@ impl Controller {
         self.update_policy(now);
     }
 
-    /// Lowers the feed to layer 0 until the endpoint's budget has room for more.
-    pub fn withhold_layers(&mut self, now: Instant) {
-        self.layers.apply_budget(now, now, 0.0);
+    fn get_video_request(&self, time: Instant) -> VideoRequest {
+        self.layers.get_video_request(time, self.media_share)
+    }
+
+    /// Limits the feed to its lowest `step_count` video layers.
+    pub fn cap_steps(&mut self, now: Instant, step_count: Option<usize>, mode: CapMode) {
+        self.layers.cap_steps(now, step_count, mode);
+        if self.layers.max_layer() > self.policy.max_layer {
+            self.bucket.add_headroom(self.get_source_rate() / self.media_share);
+        }
         self.update_policy(now);
     }
 
@@ -380,6 +396,7 @@ impl Controller {
             burst_length: self.bucket.get_burst_length(),
             repair_loss,
             max_layer: self.layers.max_layer(),
+            max_continued_layer: self.layers.get_continued_layer() as u8,
             padding_rate: probe_target.map_or(0.0, |target| target.min(self.bucket.rate())),
         };
     }

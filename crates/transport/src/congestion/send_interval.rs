@@ -57,11 +57,6 @@ impl SendInterval {
             (self.interval_s + change_s).max(link_count as f64 / MAX_BATCH_RATE).min(MAX_STRETCHED_INTERVAL_S);
     }
 
-    /// Like [`record_utilization`](Self::record_utilization), but `utilization` can only shorten the interval.
-    pub fn record_transient_utilization(&mut self, now: Instant, utilization: f64, link_count: usize) {
-        self.record_utilization(now, utilization.min(TARGET_UTILIZATION), link_count);
-    }
-
     pub fn raise_interval(&mut self, min_interval_s: f64) {
         self.interval_s = self.interval_s.max(min_interval_s.min(MAX_STRETCHED_INTERVAL_S));
     }

@@ -211,18 +211,20 @@ fn stall_within_a_train_does_not_slow_it() {
 }
 
 #[test]
-fn budget_takes_layers_from_the_last_links_and_returns_them() {
+fn budget_lowers_all_links_evenly_and_returns_their_layers_without_a_probe() {
     let now = Instant::from_micros(1_000_000);
     let mut paths: Vec<_> = (0..10).map(|_| Path::start(create_queue(10e6), 3)).collect();
     paths.iter_mut().for_each(|path| _ = path.run_for(3000));
-    let mut links: Vec<_> = paths.iter_mut().map(|path| &mut path.controller).collect();
+    let mut links: Vec<_> = paths.iter_mut().map(|path| (LinkClass::Viewer, &mut path.controller)).collect();
     let mut budget = EgressBudget::new(Some(1_000_000.0));
     assert!(budget.needs_update(now));
-    budget.update_links(now, &mut links, 0, 0);
-    let layers: Vec<_> = links.iter().map(|link| link.policy().max_layer).collect();
-    assert_eq!(layers, [3, 3, 3, 3, 2, 1, 1, 1, 0, 0]);
+    budget.update_links(now, &mut links);
+    let layers: Vec<_> = links.iter().map(|(_, link)| link.policy().max_layer).collect();
+    assert_eq!(layers, [3, 2, 2, 2, 2, 2, 2, 2, 2, 2]);
+    assert!(links.iter().all(|(_, link)| link.policy().max_continued_layer == 3));
     assert!(budget.is_congested());
-    budget.update_links(now, &mut links[..4], 0, 0);
+    budget.update_links(now, &mut links[6..]);
+    assert!(links[6..].iter().all(|(_, link)| link.policy().max_layer == 3));
     assert!(!budget.is_congested());
 }
 

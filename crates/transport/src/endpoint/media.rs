@@ -6,16 +6,17 @@ use blindrelay_proto::Instant;
 use bytes::Bytes;
 
 use super::{Endpoint, LinkId, State, find_link_mut, is_sibling_link};
-use crate::{Batch, EgressDemands, Flow, MediaDemand, MediaStatus};
+use crate::{Batch, EgressDemands, Flow, MediaDemand, MediaStatus, VideoLimit, ViewerRates};
 
 impl Endpoint {
-    /// Starts a feed on `link`, with `layer` as its highest until the controller changes that. While the endpoint's
-    /// budget or a shared limit is congested, that of a batched link is lowered to layer 0 at once.
+    /// Starts a feed on `link`, with `layer` as its highest until the controller changes that. The endpoint's
+    /// budget may lower that of a batched link at once.
     pub fn start_media(&mut self, now: Instant, link: LinkId, demand: &MediaDemand, layer: usize) {
         if let Some(link) = find_link_mut(&mut self.slots, link) {
             link.start_media(now, demand, layer);
-            if self.budget.withholds_new_feeds() && link.config.is_batched {
-                link.controller.withhold_layers(now);
+            if link.config.is_batched {
+                let class = link.get_class();
+                self.budget.admit_feed(now, &mut link.controller, class);
             }
         }
     }
@@ -64,12 +65,6 @@ impl Endpoint {
         self.send_interval.record_utilization(now, utilization, self.batched_count);
     }
 
-    /// Like [`record_utilization`](Self::record_utilization), for a `utilization` that includes work which a longer send
-    /// interval would not reduce. It can only shorten the interval.
-    pub fn record_transient_utilization(&mut self, now: Instant, utilization: f64) {
-        self.send_interval.record_transient_utilization(now, utilization, self.batched_count);
-    }
-
     /// Raises the send interval to `min_interval` at once, up to its maximum. It then follows the utilization again.
     pub fn raise_send_interval(&mut self, min_interval: std::time::Duration) {
         self.send_interval.raise_interval(min_interval.as_secs_f64());
@@ -85,9 +80,14 @@ impl Endpoint {
         self.budget.is_congested()
     }
 
-    /// Returns whether the egress is congested, or its links have recently shown a shared bottleneck.
-    pub fn is_egress_overloaded(&self, now: Instant) -> bool {
-        self.budget.is_recovering(now)
+    /// Limits the video of all batched links. Call it four times a second while there is a `limit`.
+    pub fn set_video_limit(&mut self, now: Instant, limit: Option<VideoLimit>) {
+        self.budget.set_video_limit(now, limit);
+    }
+
+    /// Returns the rates of those links. They are current only while their video or the egress has a limit.
+    pub fn get_viewer_rates(&self) -> ViewerRates {
+        self.budget.viewer_rates()
     }
 
     /// Makes all links send fewer datagrams and less redundancy for a moment, because the owner fills their shared path.
@@ -119,24 +119,25 @@ impl Endpoint {
 
     /// Returns how many links wait for the next `advance`.
     pub fn get_ready_count(&self) -> usize {
-        self.ready.len()
+        self.ready.len() + self.held.len()
     }
 
     pub(super) fn update_budget(&mut self, now: Instant) {
         if !self.budget.needs_update(now) {
             return;
         }
-        let links = self.slots.iter_mut().filter_map(|(_, slot)| match &mut slot.state {
-            State::Established(link) if link.has_media(now) && !is_sibling_link(link, self.sibling_address) => {
-                Some(((!link.config.is_protected, link.config.is_batched, slot.id), &mut link.controller))
+        let links = self.slots.iter_mut().filter_map(|(_, slot)| {
+            let State::Established(link) = &mut slot.state else { return None };
+            if !link.has_media(now) || is_sibling_link(link, self.sibling_address) {
+                // The updates may have ended when its media continues.
+                link.controller.cap_steps(now, None, Default::default());
+                return None;
             }
-            _ => None,
+            Some(((link.get_class(), slot.id), &mut link.controller))
         });
         let mut links: Vec<_> = links.collect();
         links.sort_unstable_by_key(|(priority, _)| *priority);
-        let protected_count = links.partition_point(|((is_unprotected, ..), _)| !is_unprotected);
-        let unbatched_count = links.iter().filter(|((_, is_batched, _), _)| !is_batched).count();
-        let mut controllers: Vec<_> = links.into_iter().map(|(_, controller)| controller).collect();
-        self.budget.update_links(now, &mut controllers, protected_count, unbatched_count);
+        let mut links: Vec<_> = links.into_iter().map(|((class, _), controller)| (class, controller)).collect();
+        self.budget.update_links(now, &mut links);
     }
 }

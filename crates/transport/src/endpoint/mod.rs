@@ -54,7 +54,7 @@ enum State {
 struct Slot {
     id: LinkId,
     state: State,
-    /// Whether the slot is in the `ready` queue.
+    /// Whether the slot is in the `ready` or the `held` queue.
     is_ready: bool,
 }
 
@@ -71,6 +71,8 @@ pub struct Endpoint {
     next_serial: u64,
     /// Links with new input or output.
     ready: VecDeque<LinkId>,
+    /// The batched links that have left `ready`, and wait for the configured egress. Relays and calls pass them.
+    held: VecDeque<LinkId>,
     /// The most recent links that ended with `DropReason::LinkRolledBack`.
     rolled_back_links: VecDeque<LinkId>,
     /// The narrow rate of the latest closed link that had one, and when it expires.
@@ -107,6 +109,7 @@ impl Endpoint {
             defers_handshakes: false,
             slots: Slab::new(),
             ready: VecDeque::new(),
+            held: VecDeque::new(),
             rolled_back_links: VecDeque::new(),
             closed_narrow_rate: None,
             timers: Timers::default(),
@@ -499,20 +502,26 @@ impl Node for Endpoint {
         self.expire_timers(now.instant);
         self.update_budget(now.instant);
         for _ in 0..self.ready.len() {
-            match self.ready.pop_front_if(|_| !outbox.is_full() && self.budget.get_release_time() <= now.instant) {
-                Some(id) => self.advance_link(now.instant, id, outbox),
-                None => break,
+            let Some(id) = self.ready.pop_front_if(|_| !outbox.is_full()) else { break };
+            let is_limited = !self.held.is_empty() || self.budget.get_release_time() > now.instant;
+            if is_limited && find_link_mut(&mut self.slots, id).is_some_and(|link| link.config.is_batched) {
+                self.held.push_back(id);
+            } else {
+                self.advance_link(now.instant, id, outbox);
             }
+        }
+        while let Some(id) =
+            self.held.pop_front_if(|_| !outbox.is_full() && self.budget.get_release_time() <= now.instant)
+        {
+            self.advance_link(now.instant, id, outbox);
         }
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
-        if !self.replies.is_empty() || !self.output.events.is_empty() {
-            Some(Instant::ZERO)
-        } else if !self.ready.is_empty() {
-            Some(self.budget.get_release_time())
-        } else {
-            self.timers.poll_timeout()
+        if !self.replies.is_empty() || !self.output.events.is_empty() || !self.ready.is_empty() {
+            return Some(Instant::ZERO);
         }
+        let release_time = (!self.held.is_empty()).then(|| self.budget.get_release_time());
+        blindrelay_proto::time::find_earliest([release_time, self.timers.poll_timeout()])
     }
 }

@@ -66,9 +66,9 @@ impl Endpoint {
         }
     }
 
-    /// Returns how many initiations this endpoint has refused for lack of capacity.
-    pub fn get_refused_handshake_count(&self) -> u64 {
-        self.counters.get(DropReason::HandshakeRefused.into())
+    /// Returns how many initiations of viewers wait.
+    pub fn get_waiting_viewer_count(&self) -> usize {
+        self.responder.as_ref().map_or(0, Responder::get_waiting_viewer_count)
     }
 
     /// Sets what this endpoint's capacity refusals state.
@@ -111,11 +111,6 @@ impl Endpoint {
     /// Returns whether a handshake waits for [`accept_handshake`](Self::accept_handshake).
     pub fn has_deferred_handshake(&self) -> bool {
         self.responder.as_ref().is_some_and(Responder::has_initiation)
-    }
-
-    /// Returns whether the next waiting handshake is that of a server, a publisher or a call.
-    pub fn has_urgent_handshake(&self) -> bool {
-        self.responder.as_ref().is_some_and(Responder::has_urgent_initiation)
     }
 
     /// Returns whether the handshakes of viewers wait for longer than a few turns of the owner explain.
@@ -243,11 +238,12 @@ impl Endpoint {
         }
         let (event_index, is_closing, mut has_peer_closed) = (self.output.events.len(), link.is_closing(), false);
         let previous_address = link.address;
+        let class = link.get_class();
         let result =
             link.handle_datagram(now, source, datagram, &mut self.entropy, &mut self.counters, &mut |delivery| {
                 match delivery {
                     Delivery::PeerClosed => has_peer_closed = true,
-                    Delivery::Vote(vote) => self.budget.record_vote(vote),
+                    Delivery::Vote(vote) => self.budget.record_vote(vote, class),
                     _ if is_closing => {}
                     _ => self.output.deliver(id, delivery),
                 }

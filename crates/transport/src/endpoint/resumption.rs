@@ -1,6 +1,6 @@
 //! An endpoint as the holder, the issuer and the target of resumption tokens.
 
-use blindrelay_proto::{ExchangeKey, Instant, Now};
+use blindrelay_proto::{ExchangeKey, Instant, Now, VerifyingKey};
 
 use super::{Endpoint, LinkId, Slot, State};
 use crate::{ResumptionGrant, ResumptionProof, ResumptionTarget, ResumptionToken};
@@ -37,16 +37,26 @@ impl Endpoint {
         }
     }
 
-    /// Returns the tokens of the peer at `link` for `targets`, or `None` if this endpoint is not one of the relays.
-    pub fn issue_resumption_grant(&self, link: LinkId, targets: &[ResumptionTarget]) -> Option<ResumptionGrant> {
-        self.responder.as_ref()?.resumption_keys.issue_grant(&self.get_channel_binding(link)?, targets)
+    /// Returns the tokens of `holder` for `targets`, or `None` if this endpoint is not one of the relays.
+    pub fn issue_resumption_grant(
+        &self,
+        holder: &VerifyingKey,
+        targets: &[ResumptionTarget],
+    ) -> Option<ResumptionGrant> {
+        self.responder.as_ref()?.resumption_keys.issue_grant(holder, targets)
     }
 
-    /// Returns whether `proof` is valid for the channel binding of `link`, and counts that as a use of its token.
-    pub fn accept_resumption_proof(&mut self, now: Instant, link: LinkId, proof: &ResumptionProof) -> bool {
+    /// Returns whether `proof` is valid for `holder` and the channel binding of `link`, and counts that as a use of its token.
+    pub fn accept_resumption_proof(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        proof: &ResumptionProof,
+        holder: &VerifyingKey,
+    ) -> bool {
         let Some((binding, responder)) = self.get_channel_binding(link).zip(self.responder.as_mut()) else {
             return false;
         };
-        responder.resumption_keys.accept_proof(now, proof, &binding)
+        responder.resumption_keys.accept_proof(now, proof, &binding, Some(holder))
     }
 }

@@ -24,6 +24,7 @@ pub struct QueuedInitiation {
     pub key: InitiationKey,
     pub arrival: Instant,
     pub initiator_id: ConnectionId,
+    pub is_remote: bool,
     pub noise_message: Vec<u8>,
     pub max_response_length: usize,
 }
@@ -35,10 +36,6 @@ pub struct InitiationQueue([VecDeque<QueuedInitiation>; 2]);
 impl InitiationQueue {
     pub fn is_empty(&self) -> bool {
         self.0.iter().all(VecDeque::is_empty)
-    }
-
-    pub fn has_urgent(&self) -> bool {
-        !self.0[0].is_empty()
     }
 
     /// Returns how long the oldest initiation of this kind has waited.

@@ -200,7 +200,7 @@ impl Responder {
         }
         // This follows the cookie, so that the repeat with a cookie is no second use of the token.
         if let Some(proof) = initiation.resumption.filter(|_| needs_proof)
-            && !self.resumption_keys.accept_proof(now, &proof, ephemeral_key)
+            && !self.resumption_keys.accept_proof(now, &proof, ephemeral_key, None)
         {
             return self.create_refusal(now, initiation.initiator_id, &key);
         }
@@ -208,10 +208,12 @@ impl Responder {
             return Err(DropReason::HandshakeRateExceeded);
         }
         self.responses.insert(key, ResponseState::Pending { copy_count: 1, max_response_length });
-        let Initiation { initiator_id, is_viewer, noise_message, .. } = initiation;
+        let Initiation { initiator_id, is_viewer, is_remote, noise_message, .. } = initiation;
         let noise_message = noise_message.to_vec();
-        self.queue
-            .push(QueuedInitiation { key, arrival: now, initiator_id, noise_message, max_response_length }, is_viewer);
+        self.queue.push(
+            QueuedInitiation { key, arrival: now, initiator_id, is_remote, noise_message, max_response_length },
+            is_viewer,
+        );
         Ok(Verdict::Queued)
     }
 
@@ -220,9 +222,8 @@ impl Responder {
         !self.queue.is_empty()
     }
 
-    /// Returns whether an initiation other than a viewer's waits.
-    pub fn has_urgent_initiation(&self) -> bool {
-        self.queue.has_urgent()
+    pub fn get_waiting_viewer_count(&self) -> usize {
+        self.queue.get_viewer_count()
     }
 
     /// Returns whether a viewer's initiation has waited for `BUSY_QUEUE_DELAY`.
@@ -280,7 +281,8 @@ impl Responder {
         let response = [&encode_prefix(PacketType::Response, initiation.initiator_id)[..], &noise_message].concat();
         self.responses.insert(key, ResponseState::Sent(response.clone()));
         self.response_expiries.push_back((now + RESPONSE_LIFETIME, key));
-        let link = Link::new(now, &secrets, source, initiation.initiator_id, INITIAL_RTT, false);
+        let mut link = Link::new(now, &secrets, source, initiation.initiator_id, INITIAL_RTT, false);
+        link.is_remote = initiation.is_remote;
         Ok((source, response, Box::new(link), copy_count))
     }
 

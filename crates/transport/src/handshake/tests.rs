@@ -127,9 +127,10 @@ fn crowd_of_viewers_neither_excludes_a_server_nor_wastes_the_few_handshakes() {
             assert!(matches!(send_initiation(&mut responder, now, false), Ok(Verdict::Queued)), "at {now:?}");
         }
         // Without room for a link, the result shows that the handshake was reached in time.
+        let viewer_count = responder.get_waiting_viewer_count();
         let result = responder.accept_initiation(now, None, &mut |_| Vec::new(), &mut entropy);
         assert_eq!(result.err(), Some(DropReason::LinkLimitReached), "at {now:?}");
-        assert!(!responder.has_urgent_initiation(), "at {now:?}");
+        assert_eq!(responder.get_waiting_viewer_count(), viewer_count - usize::from(!has_server), "at {now:?}");
     }
 }
 

@@ -25,7 +25,7 @@ pub use status::{BulkProgress, LinkStatus, PacketCounts};
 use self::media::MediaState;
 use self::ping_allowance::PingAllowance;
 use crate::cipher::{LinkSecrets, PacketOpener, PacketSealer};
-use crate::congestion::{Arrivals, Controller, EgressBudget, OVERLOAD_DURATION, Pacer};
+use crate::congestion::{Arrivals, Controller, EgressBudget, LinkClass, OVERLOAD_DURATION, Pacer};
 use crate::flow::{Flow, FlowReceiver, FlowSender, FlowSet, ReceiveLimits, Urgency};
 use crate::packet::{ConnectionId, Signal};
 use crate::{DropReason, Features, LinkConfig, MAX_MESSAGE_LENGTH, RateLimit};
@@ -79,6 +79,8 @@ pub(crate) struct Link {
     sending_flows: FlowSet,
     receiving_flows: FlowSet,
     is_initiator: bool,
+    /// Whether the peer's initiation stated that it is a viewer of another zone.
+    pub is_remote: bool,
     /// What the endpoint's budget and the peer's newest packet state.
     is_egress_overloaded: bool,
     pub ignores_egress_overload: bool,
@@ -141,6 +143,7 @@ impl Link {
             sending_flows: FlowSet::default(),
             receiving_flows: FlowSet::default(),
             is_initiator,
+            is_remote: false,
             is_egress_overloaded: false,
             ignores_egress_overload: false,
             is_peer_overloaded: false,
@@ -185,6 +188,15 @@ impl Link {
     /// pings are further apart, and there is less redundancy.
     pub fn is_overloaded(&self) -> bool {
         self.has_overload_evidence() || self.is_egress_overloaded
+    }
+
+    pub fn get_class(&self) -> LinkClass {
+        match (self.config.is_batched, self.is_remote) {
+            (true, true) => LinkClass::RemoteViewer,
+            (true, false) => LinkClass::Viewer,
+            _ if self.config.is_protected => LinkClass::Protected,
+            _ => LinkClass::Unbatched,
+        }
     }
 
     pub fn update_egress_overload(&mut self, now: Instant, budget: &EgressBudget) {

@@ -3,23 +3,26 @@
 //! Each pair of relays derives a key from their exchange keys, so nothing is distributed or stored. The serving relay,
 //! the **issuer**, gives the client one token for each **target** relay. The tokens share no bytes, and only its target
 //! can tell a token's issuer. A check costs two HMACs. See `journal/wire-version-4.md`.
+//!
+//! A token belongs to the key of a ticket or pass, its **holder**, so further links or requests yield no further tokens.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use blindrelay_crypto::{HmacKey, is_equal_in_constant_time};
-use blindrelay_proto::id::{hash_parts, truncate};
-use blindrelay_proto::{ExchangeKey, Identity, Instant, Now, codec};
+use blindrelay_proto::id::truncate;
+use blindrelay_proto::{ExchangeKey, Identity, Instant, Now, VerifyingKey, codec};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
-
-use crate::RateLimit;
 
 /// The most targets of one [`ResumptionGrant`].
 pub const MAX_RESUMPTION_TARGET_COUNT: usize = 64;
 /// A token is valid in the period of its issue and in both adjacent ones, so the relays' clocks may differ by minutes.
 const PERIOD_S: u64 = 600;
-/// The proofs per second that an endpoint accepts for one token. A resumption takes two: its initiation and its hello.
-const MAX_PROOF_RATE: f64 = 2.0;
+/// The proofs of one token that an endpoint accepts in a window. A resumption takes two, its initiation and its hello, and
+/// a ticket has three devices. The window is long because a holder can have a token from each issuer.
+const MAX_PROOF_COUNT: u8 = 8;
+const PROOF_WINDOW: Duration = Duration::from_secs(30);
 /// The key agreements of one update, about 3 ms of work.
 const MAX_AGREEMENT_COUNT: usize = 64;
 
@@ -42,9 +45,8 @@ impl From<ExchangeKey> for ResumptionTarget {
 /// An issuer's tokens for a list of targets.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ResumptionGrant {
-    seed: Zeroizing<[u8; 16]>,
     /// In the order of the targets. `None` stands for one that the issuer does not know.
-    entries: Vec<Option<(IssuerLabel, TokenSecret)>>,
+    entries: Vec<Option<ResumptionToken>>,
 }
 
 impl std::fmt::Debug for ResumptionGrant {
@@ -56,16 +58,12 @@ impl std::fmt::Debug for ResumptionGrant {
 impl ResumptionGrant {
     /// Returns the tokens of a grant that was requested for `targets`.
     pub fn into_tokens(self, targets: &[ResumptionTarget]) -> BTreeMap<ResumptionTarget, ResumptionToken> {
-        let create_token = |(target, entry): (&ResumptionTarget, Option<_>)| {
-            let (label, secret) = entry?;
-            Some((*target, ResumptionToken { label, id: derive_token_id(&self.seed, *target), secret }))
-        };
-        targets.iter().zip(self.entries).filter_map(create_token).collect()
+        targets.iter().zip(self.entries).filter_map(|(target, token)| Some((*target, token?))).collect()
     }
 }
 
 /// What a client holds for one target.
-#[derive(Clone)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ResumptionToken {
     label: IssuerLabel,
     id: TokenId,
@@ -91,16 +89,12 @@ pub struct ResumptionProof {
     tag: [u8; 8],
 }
 
-fn derive_token_id(seed: &[u8; 16], target: ResumptionTarget) -> TokenId {
-    truncate(&hash_parts("blindrelay resumption token", &[seed, &target.0]))
-}
-
 /// What the key of a pair of relays derives.
 #[derive(Serialize)]
 enum Derivation<'a> {
     Label,
     Secret(TokenId),
-    Seed { channel_binding: &'a [u8; 32] },
+    Id { holder: &'a VerifyingKey },
 }
 
 struct PairKey {
@@ -122,8 +116,9 @@ pub(crate) struct ResumptionKeys {
     pending_relays: BTreeSet<ExchangeKey>,
     period: u64,
     issuers: BTreeMap<IssuerLabel, (ResumptionTarget, u64)>,
-    /// The recently used tokens. Each use belongs to a handshake, so the limit on those bounds the table.
-    proof_limits: BTreeMap<TokenId, RateLimit>,
+    /// The end of each recently used token's window, and its proofs in that. Each belongs to a handshake, so the limit on
+    /// those bounds the table.
+    proof_counts: BTreeMap<TokenId, (Instant, u8)>,
 }
 
 impl ResumptionKeys {
@@ -134,7 +129,7 @@ impl ResumptionKeys {
             pending_relays: BTreeSet::new(),
             period: 0,
             issuers: BTreeMap::new(),
-            proof_limits: BTreeMap::new(),
+            proof_counts: BTreeMap::new(),
         }
     }
 
@@ -146,7 +141,7 @@ impl ResumptionKeys {
 
     /// Derives some of the pending keys, follows the period, and forgets the tokens that are no longer limited.
     pub fn update(&mut self, now: Now) {
-        self.proof_limits.retain(|_, limit| limit.get_usage(now.instant) > 0.0);
+        self.proof_counts.retain(|_, (window_end, _)| now.instant < *window_end);
         let own_key = self.pending_relays.take(&self.identity.public().exchange);
         let peers = own_key.into_iter().chain(std::iter::from_fn(|| self.pending_relays.pop_first()));
         let mut unlabeled_issuers = Vec::new();
@@ -168,30 +163,40 @@ impl ResumptionKeys {
         }
     }
 
-    /// Returns the tokens of the link with `channel_binding`, or `None` if this relay is not listed. They are the same
-    /// throughout a period, so that repeated requests do not multiply the link's rate of proofs.
-    pub fn issue_grant(&self, channel_binding: &[u8; 32], targets: &[ResumptionTarget]) -> Option<ResumptionGrant> {
+    /// Returns the tokens of `holder`, or `None` if this relay is not listed. They are the same throughout a period.
+    pub fn issue_grant(&self, holder: &VerifyingKey, targets: &[ResumptionTarget]) -> Option<ResumptionGrant> {
         let issuer = &self.identity.public().exchange;
-        let own_key = self.pair_keys.get(&(*issuer).into()).filter(|pair_key| pair_key.peer == *issuer)?;
-        let seed = Zeroizing::new(own_key.derive_bytes(issuer, self.period, Derivation::Seed { channel_binding }));
-        let create_entry = |target: &ResumptionTarget| {
+        self.pair_keys.get(&(*issuer).into()).filter(|pair_key| pair_key.peer == *issuer)?;
+        let create_token = |target: &ResumptionTarget| {
             let pair_key = self.pair_keys.get(target)?;
-            let secret =
-                pair_key.derive_bytes(issuer, self.period, Derivation::Secret(derive_token_id(&seed, *target)));
-            Some((pair_key.derive_bytes(issuer, self.period, Derivation::Label), Zeroizing::new(secret)))
+            let id = pair_key.derive_bytes(issuer, self.period, Derivation::Id { holder });
+            let secret = Zeroizing::new(pair_key.derive_bytes(issuer, self.period, Derivation::Secret(id)));
+            Some(ResumptionToken { label: pair_key.derive_bytes(issuer, self.period, Derivation::Label), id, secret })
         };
-        let entries = targets.iter().take(MAX_RESUMPTION_TARGET_COUNT).map(create_entry).collect();
-        Some(ResumptionGrant { seed, entries })
+        Some(ResumptionGrant { entries: targets.iter().take(MAX_RESUMPTION_TARGET_COUNT).map(create_token).collect() })
     }
 
-    /// Returns whether `proof` is that of a valid token for this relay and `binding`, and within the token's rate.
-    pub fn accept_proof(&mut self, now: Instant, proof: &ResumptionProof, binding: &[u8; 32]) -> bool {
-        let Some((issuer, period)) = self.issuers.get(&proof.label) else { return false };
-        let Some(pair_key) = self.pair_keys.get(issuer) else { return false };
-        let secret = Zeroizing::new(pair_key.derive_bytes(&pair_key.peer, *period, Derivation::Secret(proof.id)));
-        let expected = ResumptionToken { label: proof.label, id: proof.id, secret }.create_proof(binding);
-        is_equal_in_constant_time(&expected.tag, &proof.tag)
-            && self.proof_limits.entry(proof.id).or_default().consume_token(now, MAX_PROOF_RATE)
+    /// Returns whether `proof` is that of a valid token for this relay and `binding`, and within the token's count. An
+    /// initiation is anonymous, whereas a hello names its `holder`.
+    pub fn accept_proof(
+        &mut self,
+        now: Instant,
+        proof: &ResumptionProof,
+        binding: &[u8; 32],
+        holder: Option<&VerifyingKey>,
+    ) -> bool {
+        let Some(&(issuer, period)) = self.issuers.get(&proof.label) else { return false };
+        let Some(pair_key) = self.pair_keys.get(&issuer) else { return false };
+        let id =
+            holder.map_or(proof.id, |holder| pair_key.derive_bytes(&pair_key.peer, period, Derivation::Id { holder }));
+        let secret = Zeroizing::new(pair_key.derive_bytes(&pair_key.peer, period, Derivation::Secret(id)));
+        let expected = ResumptionToken { label: proof.label, id, secret }.create_proof(binding);
+        if !is_equal_in_constant_time(&expected.tag, &proof.tag) {
+            return false;
+        }
+        let (_, count) = self.proof_counts.entry(id).or_insert((now + PROOF_WINDOW, 0));
+        *count = count.saturating_add(1);
+        *count <= MAX_PROOF_COUNT
     }
 }
 

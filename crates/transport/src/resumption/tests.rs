@@ -1,5 +1,3 @@
-use std::time::Duration;
-
 use blindrelay_proto::{Entropy, UnixTime};
 
 use super::*;
@@ -19,10 +17,14 @@ fn create_relays(relay_count: usize) -> Vec<ResumptionKeys> {
     identities.iter().take(3).map(create_relay).collect()
 }
 
-/// Returns the proof for `relays[target_index]` of a client of the first relay, on the link with `channel_binding`.
-fn create_proof(relays: &[ResumptionKeys], target_index: usize, channel_binding: u8) -> ResumptionProof {
+fn create_holder(index: u64) -> VerifyingKey {
+    Identity::generate(&mut Entropy::from_seed(100 + index)).public().signing
+}
+
+/// Returns the proof for `relays[target_index]` of a client of the first relay, whose ticket has `holder_index`.
+fn create_proof(relays: &[ResumptionKeys], target_index: usize, holder_index: u64) -> ResumptionProof {
     let targets = [relays[target_index].identity.public().exchange.into()];
-    let grant = relays[0].issue_grant(&[channel_binding; 32], &targets).unwrap();
+    let grant = relays[0].issue_grant(&create_holder(holder_index), &targets).unwrap();
     grant.into_tokens(&targets)[&targets[0]].create_proof(&BINDING)
 }
 
@@ -33,10 +35,14 @@ fn proof_is_valid_only_unaltered_at_its_target_and_with_its_binding() {
     for index in 0..codec::encode(&proof).len() {
         let mut bytes = codec::encode(&proof);
         bytes[index] ^= 1;
-        assert!(!relays[1].accept_proof(NOW.instant, &codec::decode(&bytes).unwrap(), &BINDING), "index = {index}");
+        assert!(
+            !relays[1].accept_proof(NOW.instant, &codec::decode(&bytes).unwrap(), &BINDING, None),
+            "index = {index}"
+        );
     }
-    assert!(!relays[1].accept_proof(NOW.instant, &proof, &[2; 32]));
-    let verdicts = Vec::from_iter(relays.iter_mut().map(|relay| relay.accept_proof(NOW.instant, &proof, &BINDING)));
+    assert!(!relays[1].accept_proof(NOW.instant, &proof, &[2; 32], None));
+    let verdicts =
+        Vec::from_iter(relays.iter_mut().map(|relay| relay.accept_proof(NOW.instant, &proof, &BINDING, None)));
     assert_eq!(verdicts, [false, true, false]);
 }
 
@@ -48,18 +54,27 @@ fn proofs_of_one_client_for_two_targets_share_no_field() {
 }
 
 #[test]
-fn tokens_of_one_link_share_a_rate_limit_that_spares_other_links() {
+fn grants_of_one_holder_share_a_limit_that_spares_other_holders() {
     let mut relays = create_relays(3);
     let is_accepted = |step: &u64| {
-        let now = Now { instant: NOW.instant + Duration::from_millis(step * 10), ..NOW };
+        let now = Now { instant: NOW.instant + Duration::from_millis(step * 100), ..NOW };
         let proof = create_proof(&relays, 1, 0);
         relays[1].update(now);
-        relays[1].accept_proof(now.instant, &proof, &BINDING)
+        relays[1].accept_proof(now.instant, &proof, &BINDING, None)
     };
-    // The burst of 2 s, and 10 s of the rate.
-    assert_eq!((0..1000).filter(is_accepted).count(), 24);
+    // Two windows.
+    assert_eq!((0..590).filter(is_accepted).count(), 16);
     let proof = create_proof(&relays, 1, 1);
-    assert!(relays[1].accept_proof(NOW.instant + Duration::from_millis(9990), &proof, &BINDING));
+    assert!(relays[1].accept_proof(NOW.instant + Duration::from_secs(59), &proof, &BINDING, None));
+}
+
+#[test]
+fn hello_cannot_use_the_token_of_another_holder() {
+    let mut relays = create_relays(3);
+    let proof = create_proof(&relays, 1, 0);
+    let verdicts =
+        [1, 0].map(|index| relays[1].accept_proof(NOW.instant, &proof, &BINDING, Some(&create_holder(index))));
+    assert_eq!(verdicts, [false, true]);
 }
 
 #[test]
@@ -68,7 +83,7 @@ fn token_is_valid_only_in_adjacent_periods() {
     let proof = create_proof(&relays, 1, 0);
     let verdicts = [98, 99, 101, 102].map(|period| {
         relays[1].update(Now { wall: UnixTime(period * PERIOD_S), ..NOW });
-        relays[1].accept_proof(NOW.instant, &proof, &BINDING)
+        relays[1].accept_proof(NOW.instant, &proof, &BINDING, None)
     });
     assert_eq!(verdicts, [false, true, true, false]);
 }
@@ -78,5 +93,5 @@ fn token_lapses_when_its_issuer_is_removed() {
     let mut relays = create_relays(3);
     let (proof, own_key) = (create_proof(&relays, 1, 0), relays[1].identity.public().exchange);
     relays[1].set_relays([own_key].into());
-    assert!(!relays[1].accept_proof(NOW.instant, &proof, &BINDING));
+    assert!(!relays[1].accept_proof(NOW.instant, &proof, &BINDING, None));
 }

@@ -5,7 +5,7 @@ use blindrelay_proto::bundle::{FrameHeader, SealedFrame};
 use blindrelay_proto::{Bundle, StreamId, Track};
 use blindrelay_session::message::Start;
 use blindrelay_session::{Fanout, LinkRole, RenditionRequest};
-use blindrelay_transport::Event;
+use blindrelay_transport::{Event, VideoLimit};
 
 use crate::harness::{Pair, create_profile};
 
@@ -139,20 +139,27 @@ fn joiner_on_a_narrow_or_distant_link_gets_its_first_bundle_in_time() {
     }
 }
 
+/// Plays `broadcast` for `duration_ms`, while its server limits the video to `rate`.
+fn play_limited(broadcast: &mut Broadcast, rate: f64, duration_ms: u64) -> Vec<Accepted> {
+    let limit = VideoLimit { rate, lowest_rate: rate, is_urgent: false };
+    let play_update = |_| {
+        broadcast.pair.server.set_video_limit(broadcast.pair.now.instant, Some(limit));
+        broadcast.play(250)
+    };
+    (0..duration_ms / 250).flat_map(play_update).collect()
+}
+
 #[test]
 fn viewer_that_resumes_at_a_saturated_worker_gets_audio_at_once_and_video_at_a_later_keyframe() {
-    for (utilization, expects_video) in [(0.5, true), (1.0, false)] {
+    for (rate, expects_video) in [(1e6, true), (0.0, false)] {
         let mut broadcast = Broadcast::join(create_profile(0.0, 20.0), 1, &LADDER[2..], 2000, 500);
-        for _ in 0..60 {
-            broadcast.pair.server.record_utilization(broadcast.pair.now.instant, utilization);
-            broadcast.play(100);
-        }
+        play_limited(&mut broadcast, rate, 6000);
         let Broadcast { pair, fanout, last_accepted, .. } = &mut broadcast;
         let request = RenditionRequest { current: 1, ..RenditionRequest::default() };
         fanout.subscribe_viewer(pair.now.instant, pair.server_link, Start::After(*last_accepted), request);
-        let mut accepted = broadcast.play(400);
+        let mut accepted = play_limited(&mut broadcast, rate, 500);
         assert_eq!(accepted.last().unwrap().video.is_some(), expects_video);
-        accepted.extend(broadcast.play(6000));
+        accepted.extend(play_limited(&mut broadcast, 1e6, 6000));
         assert!(accepted.last().unwrap().video.is_some());
         assert_continuous(&accepted, 1);
     }
@@ -161,14 +168,12 @@ fn viewer_that_resumes_at_a_saturated_worker_gets_audio_at_once_and_video_at_a_l
 #[test]
 fn viewer_that_resumes_at_a_saturated_worker_needs_no_probe_before_the_next_keyframe() {
     let mut broadcast = Broadcast::join(create_profile(0.0, 20.0), 1, &LADDER[2..], 2000, 500);
-    for _ in 0..73 {
-        broadcast.pair.server.record_utilization(broadcast.pair.now.instant, 1.0);
-        broadcast.play(100);
-    }
+    play_limited(&mut broadcast, 0.0, 7000);
     let Broadcast { pair, fanout, last_accepted, .. } = &mut broadcast;
     let request = RenditionRequest { current: 1, ..RenditionRequest::default() };
     fanout.subscribe_viewer(pair.now.instant, pair.server_link, Start::After(*last_accepted), request);
-    let accepted = broadcast.play(1000);
+    let mut accepted = play_limited(&mut broadcast, 0.0, 250);
+    accepted.extend(play_limited(&mut broadcast, 1e6, 1000));
     assert!(accepted[0].video.is_none() && accepted.last().unwrap().video.is_some(), "{accepted:?}");
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use blindrelay_proto::Instant;
 use blindrelay_proto::bundle::{LayerSet, MAX_LAYER_COUNT};
-use blindrelay_proto::timeouts::{MAX_RESUME_DURATION, MAX_SEND_INTERVAL};
+use blindrelay_proto::timeouts::MAX_RESUME_DURATION;
 use blindrelay_transport::{Endpoint, LinkId, MediaDemand, MediaStatus};
 use serde::{Deserialize, Serialize};
 
@@ -249,17 +249,6 @@ impl Feed {
         }
     }
 
-    /// Leaves out a viewer's unsent video, and all until the next keyframe. Returns false if the feed carries no video, or
-    /// is still joining.
-    pub fn suspend_video(&mut self, cache: &Cache) -> bool {
-        let can_suspend = self.is_selective && self.layer > 0 && self.join.is_none();
-        if can_suspend {
-            self.layer = 0;
-            self.min_switch_index = self.min_switch_index.max(cache.get_end_index());
-        }
-        can_suspend
-    }
-
     /// Returns whether the feed carries the highest layer that is on offer and that its peer wants.
     pub fn is_complete(&self, cache: &Cache) -> bool {
         self.layer >= find_offered_layer(&self.get_layer_rates(cache), TOP_LAYER)
@@ -285,14 +274,6 @@ impl Feed {
         }
         let demand = self.get_demand(now, cache);
         if !std::mem::replace(&mut self.is_started, true) {
-            // The viewers of a failed relay arrive together, and their video backlogs would fill a shared queue
-            // before the budget can react.
-            if self.is_selective && self.held_sequence > 0 && endpoint.is_egress_overloaded(now) {
-                (self.layer, self.allowed_layer) = (0, 0);
-            } else if self.held_sequence > 0 && endpoint.get_send_interval() > MAX_SEND_INTERVAL {
-                // A thread that is short of CPU saves the backlog too, but a probe would not show whether it has room.
-                self.suspend_video(cache);
-            }
             endpoint.start_media(now, link, &demand, self.allowed_layer.into());
         }
         let Some(mut status) = endpoint.update_media(now, link, &demand) else {
@@ -306,7 +287,8 @@ impl Feed {
             return turn;
         }
         let max_layer = if cache.holds_video() { TOP_LAYER } else { status.policy.max_layer as u8 };
-        let is_lowered = max_layer < std::mem::replace(&mut self.allowed_layer, max_layer) && max_layer < self.layer;
+        self.allowed_layer = max_layer;
+        let is_lowered = max_layer.max(status.policy.max_continued_layer) < self.layer;
         if is_lowered || status.needs_resend {
             self.resend_bundles(link, cache, endpoint);
             status.queued_length = 0;
