@@ -9,15 +9,10 @@ rule_files:
   - prometheus-rules.yml
 
 scrape_configs:
-  - job_name: blindrelay-relay
-    static_configs:
-      - targets: ["10.0.0.1:7400", "10.0.0.2:7400"]
-  - job_name: blindrelay-roster
-    static_configs:
-      - targets: ["10.0.0.11:7401", "10.0.0.12:7401", "10.0.0.13:7401"]
-  - job_name: blindrelay-distributor
-    static_configs:
-      - targets: ["10.0.0.31:7402", "10.0.0.32:7402"]
+  # `blindrelay manifest follow --prometheus-targets FILE` lists the jobs blindrelay-relay, -roster and -distributor.
+  - job_name: blindrelay-nodes
+    file_sd_configs:
+      - files: [blindrelay-targets.json]
   - job_name: blindrelay-membership
     static_configs:
       - targets: ["10.0.0.41:7481", "10.0.0.42:7481"]

@@ -173,7 +173,12 @@ fn run_command(arguments: Arguments) -> Result<ExitCode> {
     let output = Output { is_json: arguments.json };
     let is_server = matches!(
         arguments.command,
-        Command::Relay(_) | Command::Roster(_) | Command::Distributor(_) | Command::Gateway(_) | Command::Membership(_)
+        Command::Relay(_)
+            | Command::Roster(_)
+            | Command::Distributor(_)
+            | Command::Gateway(_)
+            | Command::Membership(_)
+            | Command::Manifest(commands::manifest::ManifestCommand::Follow(_))
     );
     logger::install_logger(output, if is_server { LevelFilter::INFO } else { LevelFilter::WARN })?;
     // The promise checker reads a worker's memory, which the kernel refuses for a process that cannot dump core.

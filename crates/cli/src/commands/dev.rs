@@ -211,8 +211,10 @@ fn print_commands(context: &Context, directory: &Path, node_counts: &str, links:
         Some(link) => {
             format!("\nTo watch real video in a browser, publish with:\n\n{encoder_command}\n\nand open:\n\n{link}\n")
         }
-        None => "\nTo watch and call in a browser, build the pages with scripts/build-player.sh and start again.\n"
-            .to_owned(),
+        None => format!(
+            "\nTo watch and call in a browser, build the pages with {} and start again.\n",
+            super::dev_sites::get_build_command()
+        ),
     };
     if let Some((desk, call)) = links.desk.as_ref().zip(links.call.as_ref()) {
         text += &format!(

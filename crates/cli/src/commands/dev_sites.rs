@@ -18,9 +18,21 @@ use crate::failure::failure;
 
 /// Tells a built player from the directory of its sources.
 const MODULE_NAME: &str = "viewer_bg.wasm";
+const BUILD_SCRIPT_PATH: &str = "scripts/build-player.sh";
 /// Only files with these extensions are served.
 const CONTENT_TYPES: [(&str, &str); 4] =
     [("css", "text/css"), ("html", "text/html"), ("js", "text/javascript"), ("wasm", "application/wasm")];
+
+/// Returns the sources of this binary if they are still on this host, as after `cargo install --git`.
+fn find_checkout() -> Option<&'static Path> {
+    Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2).filter(|path| path.join(BUILD_SCRIPT_PATH).is_file())
+}
+
+/// Returns the command that builds the pages where [`Sites::load`] finds them.
+pub fn get_build_command() -> String {
+    let path = find_checkout().unwrap_or(Path::new("")).join(BUILD_SCRIPT_PATH);
+    shlex::try_quote(&path.to_string_lossy()).map_or_else(|_| BUILD_SCRIPT_PATH.to_owned(), Into::into)
+}
 
 /// The links to the pages that are built.
 #[derive(Default)]
@@ -38,15 +50,20 @@ pub struct Sites {
 }
 
 impl Sites {
-    /// Reads the player in `directory`, or else looks where a release archive and the build script put it. The sites
+    /// Reads the player in `directory`, or else looks where a release archive, a package and the build script put it. The sites
     /// `call` and `desk` are beside it.
     pub fn load(directory: Option<PathBuf>) -> Result<Self> {
         let has_player = |directory: &PathBuf| directory.join(MODULE_NAME).is_file();
         if let Some(directory) = directory.as_ref().filter(|directory| !has_player(directory)) {
             return Err(failure!(InvalidInput, "--player {directory:?} has no {MODULE_NAME}; expected a built player"));
         }
-        let defaults = [std::env::current_exe()?.with_file_name("player"), "dist/player".into()];
-        let Some(directory) = directory.or_else(|| defaults.into_iter().find(has_player)) else {
+        let executable = std::env::current_exe()?;
+        let installed = ["player", "../share/blindrelay/player"].map(|path| executable.with_file_name(path));
+        let defaults = installed
+            .into_iter()
+            .chain(["dist/player".into()])
+            .chain(find_checkout().map(|path| path.join("dist/player")));
+        let Some(directory) = directory.or_else(|| { defaults }.find(has_player)) else {
             return Ok(Self::default());
         };
         let read_site = |path: PathBuf| path.join("index.html").is_file().then(|| Site::read_files(&path)).transpose();

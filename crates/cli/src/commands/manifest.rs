@@ -18,6 +18,7 @@ use super::manifest_change::describe_stranded_tickets;
 use super::manifest_push::{pull_manifest, push_manifest};
 use super::roster_change::RosterChangeOptions;
 use crate::context::{AdminOptions, Context, MANIFEST_PATH, block_on, read_trust};
+use crate::daemon::follower::{FollowOptions, follow_manifest};
 use crate::expiry::{format_time, is_expired, parse_duration};
 use crate::failure::failure;
 use crate::input::hosts::{Hosts, parse_hosts};
@@ -61,6 +62,11 @@ Examples:
         #[arg(long, value_name = "HASH")]
         keep: Option<String>,
     },
+    /// Keep the web pages' copies of the manifest and Prometheus's targets up to date; it needs no credential
+    #[command(after_help = "Examples:
+  blindrelay manifest follow --site /var/www/player --site /var/www/call
+  blindrelay manifest follow --prometheus-targets /etc/prometheus/blindrelay-targets.json")]
+    Follow(FollowOptions),
 }
 
 #[derive(Args)]
@@ -85,6 +91,7 @@ impl ManifestCommand {
             Self::Sign(options) => sign_manifest(context, &options),
             Self::Show { manifest } => show_manifest(context, &manifest),
             Self::Push(options) => block_on(push_manifest(context, &options)),
+            Self::Follow(options) => follow_manifest(context, &options),
             Self::Pull { manifest, keep } => pull_manifest(context, &manifest, keep.as_deref()),
         }
     }

@@ -2,6 +2,7 @@
 
 mod acme;
 pub mod distributor;
+pub mod follower;
 pub mod gateway;
 pub mod http;
 mod manifest;

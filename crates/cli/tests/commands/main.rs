@@ -8,6 +8,7 @@ mod certificates;
 mod distributors;
 mod environment;
 mod firewall;
+mod follower;
 mod fuse;
 mod input;
 mod invites;

@@ -1,0 +1,102 @@
+//! `manifest follow`: keeps the sites' manifests and Prometheus's targets equal to the cluster's.
+
+use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context as _, Result};
+use blindrelay_client::store::{ManifestFile, Record, StagedFile, save_trust};
+use blindrelay_proto::{Manifest, Trust};
+use clap::Args;
+use serde_json::{Value, json};
+use tracing::{info, warn};
+
+use super::manifest::refresh_trust;
+use super::register_stop_flag;
+use crate::context::{Context, MANIFEST_PATH, read_trust};
+use crate::failure::failure;
+
+/// The time between two requests to the nodes.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
+const STOP_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(Args)]
+pub struct FollowOptions {
+    /// The signed manifest to start from, which is updated too
+    #[arg(long, value_name = "FILE", default_value = MANIFEST_PATH)]
+    manifest: PathBuf,
+    /// Keep the file `manifest` in this directory of a web page; repeat it for each page
+    #[arg(long = "site", value_name = "DIRECTORY")]
+    sites: Vec<PathBuf>,
+    /// Keep the nodes' addresses in this JSON file, for Prometheus's file_sd_configs
+    #[arg(long, value_name = "FILE")]
+    prometheus_targets: Option<PathBuf>,
+}
+
+pub fn follow_manifest(context: &Context, options: &FollowOptions) -> Result<()> {
+    let mut trust = read_trust(&options.manifest)?;
+    for site in &options.sites {
+        if !site.is_dir() {
+            return Err(failure!(InvalidInput, "--site {site:?} is not a directory"));
+        }
+        if ManifestFile::load(site.join(MANIFEST_PATH)).is_ok_and(|file| file.organization != *trust.organization()) {
+            return Err(failure!(InvalidInput, "--site {site:?} has the manifest of another organization"));
+        }
+    }
+    let is_stop_requested = register_stop_flag()?;
+    context.output.start_log_thread()?;
+    options.write_outputs(&trust)?;
+    let (mut next_time, mut last_error) = (Instant::now(), None);
+    while !is_stop_requested.load(Ordering::Relaxed) {
+        if Instant::now() < next_time {
+            std::thread::sleep(STOP_POLL_INTERVAL);
+            continue;
+        }
+        // An operator may replace the file, as after all nodes have moved.
+        read_trust(&options.manifest).iter().for_each(|stored| _ = trust.merge(stored));
+        let result = refresh_trust(trust.clone()).and_then(|newest| {
+            trust = newest;
+            options.write_outputs(&trust)
+        });
+        let error = result.err().map(|error| format!("{error:#}"));
+        if let Some(error) = error.as_ref().filter(|_| error != last_error) {
+            warn!(error, "the files may be out of date");
+        }
+        (next_time, last_error) = (Instant::now() + REFRESH_INTERVAL, error);
+    }
+    Ok(())
+}
+
+impl FollowOptions {
+    /// A file that cannot be written keeps no other from being updated.
+    fn write_outputs(&self, trust: &Trust) -> Result<()> {
+        let (file, manifest) = ManifestFile::from_trust(trust).zip(trust.manifest()).context("there is no manifest")?;
+        let mut results = vec![save_trust(trust, &self.manifest).map(drop).map_err(Into::into)];
+        results.extend(self.sites.iter().map(|site| write_public_file(&site.join(MANIFEST_PATH), &file.to_text())));
+        let targets = list_targets(manifest).to_string();
+        results.extend(self.prometheus_targets.iter().map(|path| write_public_file(path, &targets)));
+        results.into_iter().collect()
+    }
+}
+
+/// Replaces the file at `path` atomically, unless it has `line` already.
+fn write_public_file(path: &Path, line: &str) -> Result<()> {
+    if std::fs::read_to_string(path).is_ok_and(|text| text.trim_end() == line) {
+        return Ok(());
+    }
+    let file = StagedFile::with_line(path, line)?;
+    file.share_for_reading()?;
+    file.replace()?;
+    info!(?path, "updated a file");
+    Ok(())
+}
+
+/// A node serves its metrics on the TCP port with the number of its UDP port.
+fn list_targets(manifest: &Manifest) -> Value {
+    let create_group = |role: &str, addresses: Vec<_>| json!({ "labels": { "job": format!("blindrelay-{role}") }, "targets": addresses });
+    json!([
+        create_group("relay", manifest.relays.iter().map(|node| node.contact.address).collect()),
+        create_group("roster", manifest.roster.iter().map(|node| node.contact.address).collect()),
+        create_group("distributor", manifest.distributors.iter().map(|node| node.contact.address).collect()),
+    ])
+}

@@ -1,0 +1,37 @@
+//! `manifest follow`.
+
+use std::net::Ipv4Addr;
+use std::os::unix::fs::PermissionsExt;
+
+use serde_json::{Value, json};
+
+use crate::support::{Cluster, Node, Workspace, wait_until};
+
+#[test]
+fn site_and_targets_follow_a_pushed_manifest() {
+    let (mut cluster, host) = (Cluster::start(1, 1), Workspace::new());
+    host.write_file("manifest", cluster.read_file("manifest"));
+    host.assert_failure("manifest follow --site player", 2, "is not a directory");
+    std::fs::create_dir(host.get_path("player")).unwrap();
+    let mut follower = host.spawn_process("manifest follow --site player --prometheus-targets targets.json");
+    follower.wait_for_stderr("targets.json");
+
+    cluster.relays.push(Node::new("relay", Ipv4Addr::LOCALHOST.into()));
+    cluster.write_hosts();
+    cluster.run_command("manifest sign hosts.txt");
+    cluster.copy_manifest(&cluster.relays[1]);
+    cluster.relays[1].start_process("");
+    cluster.run_command("manifest push");
+    let read_targets = || serde_json::from_str::<Value>(&host.read_file("targets.json")).unwrap();
+    let expected = json!({ "labels": { "job": "blindrelay-relay" }, "targets": [cluster.relays[0].address, cluster.relays[1].address] });
+    wait_until(|| read_targets()[0] == expected, || follower.get_stderr());
+    for path in ["manifest", "player/manifest"] {
+        assert_eq!(host.read_file(path).trim(), cluster.read_file("manifest").trim(), "{path}");
+    }
+    assert_eq!(host.get_path("player/manifest").metadata().unwrap().permissions().mode() & 0o044, 0o044);
+    follower.terminate();
+
+    host.write_file("player/manifest", Cluster::create(1, 1).read_file("manifest"));
+    let (exit_code, process) = host.run_to_exit("manifest follow --site player");
+    assert!(exit_code == 2 && process.get_stderr().contains("another organization"), "{}", process.get_stderr());
+}
