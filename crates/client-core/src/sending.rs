@@ -14,6 +14,8 @@ pub const FLUSH_DURATION: Duration = Duration::from_millis(500);
 /// The open bundle counts this many times in the backlog. A link sends a bundle as a unit with one timeout,
 /// so backpressure must keep each bundle much shorter than the whole backlog.
 const OPEN_BUNDLE_WEIGHT: usize = 5;
+/// After this many consecutive video frames, an input counts as one without audio or data.
+const MAX_VIDEO_RUN_COUNT: u32 = 32;
 const BITRATE_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// An estimate is reported when it differs from the last by this factor.
 const BITRATE_REPORT_RATIO: f64 = 1.1;
@@ -27,6 +29,8 @@ pub struct Outgoing {
     open_length: Option<usize>,
     /// The part of `open_length` that is video.
     open_video_length: usize,
+    /// The video frames since the last frame of another track.
+    video_run_count: u32,
     reported_rate: f64,
     next_rate_report: Instant,
 }
@@ -40,6 +44,7 @@ impl Outgoing {
             last_bundle: Instant::ZERO,
             open_length: None,
             open_video_length: 0,
+            video_run_count: 0,
             reported_rate: 0.0,
             next_rate_report: Instant::ZERO,
         }
@@ -48,6 +53,7 @@ impl Outgoing {
     /// Notes that the open bundle has another frame of `payload_length` bytes.
     pub fn record_frame(&mut self, track: Track, payload_length: usize) {
         self.open_video_length += if track == Track::Video { payload_length } else { 0 };
+        self.video_run_count = if track == Track::Video { self.video_run_count.saturating_add(1) } else { 0 };
         *self.open_length.get_or_insert(0) += payload_length;
     }
 
@@ -84,6 +90,17 @@ impl Outgoing {
         let omitted_length = if omits_video { self.open_video_length } else { 0 };
         let extra_length = (self.get_open_length() - omitted_length) * OPEN_BUNDLE_WEIGHT;
         link.and_then(|link| self.fanout.get_backlog(now, link, extra_length, &connection.endpoint)).unwrap_or_default()
+    }
+
+    /// Returns the backlog by which live input waits. A wait for video would drop audio too, and hide from the feed that it
+    /// has to omit the video. So only an input without other tracks waits for its video.
+    pub fn get_live_backlog(&self, now: Instant, link: Option<LinkId>, connection: &RelayConnection) -> Duration {
+        if self.video_run_count > MAX_VIDEO_RUN_COUNT {
+            return self.get_backlog(now, link, connection);
+        }
+        let extra_length = (self.get_open_length() - self.open_video_length) * OPEN_BUNDLE_WEIGHT;
+        link.and_then(|link| self.fanout.get_base_backlog(now, link, extra_length, &connection.endpoint))
+            .unwrap_or_default()
     }
 
     /// Returns the bits per second to report for an estimate of `rate` bytes per second, if there is one and it has

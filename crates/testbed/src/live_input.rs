@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindrelay_client::node::driver::{Driven, MAX_LIVE_FRAME_AGE, accepts_input, is_live_frame_expired};
+use blindrelay_client::node::driver::{Driven, MAX_LIVE_FRAME_AGE, accepts_live_input, is_live_frame_expired};
 use blindrelay_e2ee::Frame;
 use blindrelay_proto::{Counters, Now};
 use smallvec::SmallVec;
@@ -31,7 +31,7 @@ impl LiveInput {
         loop {
             let capture_time = source.poll_timeout().filter(|capture_time| *capture_time <= time)?;
             if !is_live_frame_expired(time - capture_time) {
-                self.is_blocked = !accepts_input(node, now);
+                self.is_blocked = !accepts_live_input(node, now);
                 return if self.is_blocked { None } else { source.poll_renditions(time) };
             }
             let frames = source.poll_renditions(time)?;

@@ -29,7 +29,7 @@ use blindrelay_proto::{
 };
 use blindrelay_session::LinkRole;
 use blindrelay_session::message::Admission;
-use blindrelay_transport::Tap;
+use blindrelay_transport::{LinkId, Tap};
 use zeroize::Zeroizing;
 
 use self::caller::Caller;
@@ -278,8 +278,16 @@ impl CallNode {
     ///
     /// It does not depend on the other party. Live input that waited for that party would be sealed as fresh (P4).
     pub fn get_backlog(&self, now: Instant) -> Duration {
-        let link = self.paths.get_current().map(|path| path.link).filter(|_| self.session.is_connected());
-        self.sender.get_backlog(now, link, &self.connection)
+        self.sender.get_backlog(now, self.get_media_link(), &self.connection)
+    }
+
+    /// Returns the backlog by which live input waits. It excludes the video that the link can still omit.
+    pub fn get_input_backlog(&self, now: Instant) -> Duration {
+        self.sender.get_live_backlog(now, self.get_media_link(), &self.connection)
+    }
+
+    fn get_media_link(&self) -> Option<LinkId> {
+        self.paths.get_current().map(|path| path.link).filter(|_| self.session.is_connected())
     }
 
     fn is_peer_heard(&self, now: Instant) -> bool {

@@ -294,6 +294,10 @@ impl MediaSender {
         self.outgoing.get_backlog(now, link, connection)
     }
 
+    pub fn get_live_backlog(&self, now: Instant, link: Option<LinkId>, connection: &RelayConnection) -> Duration {
+        self.outgoing.get_live_backlog(now, link, connection)
+    }
+
     /// Returns how long the link needs for all frames that it has not sent.
     pub fn get_unsent_duration(&self, now: Instant, connection: &RelayConnection) -> Duration {
         let open_length = self.outgoing.get_open_length();

@@ -17,6 +17,11 @@ pub fn accepts_input(node: &impl Driven, now: Now) -> bool {
     node.get_send_backlog(now) <= MAX_BACKLOG
 }
 
+/// Like [`accepts_input`] for a live frame, which waits for no video that the node can still omit.
+pub fn accepts_live_input(node: &impl Driven, now: Now) -> bool {
+    node.get_live_backlog(now) <= MAX_BACKLOG
+}
+
 /// Returns whether the driver must drop a live frame that was captured `age` ago, which bounds the delay on a slow link.
 pub fn is_live_frame_expired(age: Duration) -> bool {
     age > MAX_LIVE_FRAME_AGE

@@ -64,6 +64,10 @@ impl Driven for PublisherNode {
     }
 
     fn get_send_backlog(&self, now: Now) -> Duration {
+        self.get_backlog(now.instant)
+    }
+
+    fn get_live_backlog(&self, now: Now) -> Duration {
         self.get_input_backlog(now.instant)
     }
 
@@ -103,6 +107,10 @@ impl Driven for CallNode {
         // Pending reliable frames delay a shutdown, but no live frame.
         let min_backlog = Duration::from_millis((self.get_transfer_progress().pending_count > 0).into());
         self.get_backlog(now.instant).max(min_backlog)
+    }
+
+    fn get_live_backlog(&self, now: Now) -> Duration {
+        self.get_input_backlog(now.instant)
     }
 
     fn list_link_statuses(&self) -> Vec<blindrelay_transport::LinkStatus> {

@@ -38,6 +38,11 @@ pub trait Driven: Node {
         Duration::ZERO
     }
 
+    /// Returns the part of that backlog by which a live frame waits.
+    fn get_live_backlog(&self, now: Now) -> Duration {
+        self.get_send_backlog(now)
+    }
+
     /// Returns the links whose peers send unprompted, so that the TCP fallback can tell whether they also answer.
     fn list_link_statuses(&self) -> Vec<blindrelay_transport::LinkStatus> {
         Vec::new()

@@ -7,6 +7,6 @@ mod clients;
 mod driven;
 mod shutdown;
 
-pub use backpressure::{MAX_BACKLOG, MAX_LIVE_FRAME_AGE, accepts_input, is_live_frame_expired};
+pub use backpressure::{MAX_BACKLOG, MAX_LIVE_FRAME_AGE, accepts_input, accepts_live_input, is_live_frame_expired};
 pub use driven::{Command, Driven, Job};
 pub use shutdown::Shutdown;

@@ -20,7 +20,7 @@ use super::tunnels::Tunnels;
 use super::{Error, NetworkOptions};
 use crate::discovery::fallback::DiscoveryFallback;
 pub use crate::node::driver::{Command, Driven, Job};
-use crate::node::driver::{Shutdown, accepts_input, is_live_frame_expired};
+use crate::node::driver::{Shutdown, accepts_input, accepts_live_input, is_live_frame_expired};
 
 /// The most calls that wait for the thread. Further callers wait asynchronously.
 const MAX_COMMAND_COUNT: usize = 64;
@@ -46,11 +46,16 @@ impl<E: QueuedEvent> Shared<E> {
 /// A request for the node's thread, which can also read the counters of its sockets.
 type Request<N> = Box<dyn FnOnce(&mut N, Now, &dyn Fn() -> Counters) + Send>;
 
+/// Requests that are subject to backpressure, and the function that returns whether the node accepts the next one.
+type SendQueue<N> = (mpsc::Receiver<Request<N>>, fn(&N, Now) -> bool);
+
 /// The handle of a node's thread. Dropping it starts a graceful shutdown, without waiting for it.
 pub struct Driver<N: Driven> {
     requests: mpsc::Sender<Request<N>>,
     /// Requests that are subject to backpressure. They have their own queue, so that they delay no others.
     send_requests: mpsc::Sender<Request<N>>,
+    /// The same for live frames, which wait for less.
+    live_requests: mpsc::Sender<Request<N>>,
     direct_access: DirectAccess<N>,
     send_count: AtomicU64,
     shared: Arc<Shared<N::Event>>,
@@ -113,6 +118,7 @@ impl<N: Driven<Event: QueuedEvent> + Send + 'static> Driver<N> {
 
         let (sender, requests) = mpsc::channel(MAX_COMMAND_COUNT);
         let (send_request_sender, send_requests) = mpsc::channel(MAX_COMMAND_COUNT);
+        let (live_request_sender, live_requests) = mpsc::channel(MAX_COMMAND_COUNT);
         let shared = Arc::new(Shared {
             events,
             is_stop_requested: AtomicBool::new(false),
@@ -127,7 +133,7 @@ impl<N: Driven<Event: QueuedEvent> + Send + 'static> Driver<N> {
             event_loop,
             port_rotation,
             requests,
-            send_requests,
+            send_queues: [(live_requests, accepts_live_input), (send_requests, accepts_input)],
             jobs,
             discovery,
             tunnels,
@@ -137,6 +143,7 @@ impl<N: Driven<Event: QueuedEvent> + Send + 'static> Driver<N> {
         Ok(Self {
             requests: sender,
             send_requests: send_request_sender,
+            live_requests: live_request_sender,
             direct_access,
             send_count: AtomicU64::new(0),
             shared,
@@ -195,18 +202,18 @@ impl<N: Driven<Event: QueuedEvent> + Send + 'static> Driver<N> {
         }
     }
 
-    /// Like [`call_with_backpressure`](Self::call_with_backpressure), but fails with [`Error::Late`] instead of running
-    /// `function` more than 0.3 s after `capture_time`.
+    /// Like [`call_with_backpressure`](Self::call_with_backpressure), but waits for no video that the node can omit, and fails
+    /// with [`Error::Late`] instead of running `function` more than 0.3 s after `capture_time`.
     pub async fn call_for_live_frame<R: Send + 'static>(
         &self,
         capture_time: std::time::Instant,
         function: impl FnOnce(&mut N, Now) -> R + Send + 'static,
     ) -> Result<R, Error> {
         let is_fresh = move || !is_live_frame_expired(capture_time.elapsed());
+        let run_if_fresh = move |node: &mut N, now| is_fresh().then(|| function(node, now));
         // The first check lets a source discard its queue without waiting for the link.
         if is_fresh()
-            && let Some(result) =
-                self.call_with_backpressure(move |node, now| is_fresh().then(|| function(node, now))).await?
+            && let Some(result) = self.call_directly(&self.live_requests, accepts_live_input, run_if_fresh).await?
         {
             return Ok(result);
         }
@@ -299,7 +306,7 @@ struct Runner<N: Driven<Event: QueuedEvent>> {
     port_rotation: Option<PortRotation>,
     /// [`Driver::close`] returns when this is dropped, so it follows the fields that hold sockets.
     requests: mpsc::Receiver<Request<N>>,
-    send_requests: mpsc::Receiver<Request<N>>,
+    send_queues: [SendQueue<N>; 2],
     jobs: JobPool<Command<N>>,
     discovery: DiscoveryFallback,
     tunnels: Tunnels,
@@ -358,12 +365,14 @@ impl<N: Driven<Event: QueuedEvent> + 'static> Runner<N> {
             for request in std::iter::from_fn(|| self.requests.try_recv().ok()).take(MAX_COMMAND_COUNT) {
                 request(node, get_now(), &get_socket_counters);
             }
-            for _ in 0..self.send_requests.len() {
-                if !accepts_input(node, get_now()) {
-                    break;
+            for (queue, is_ready) in &mut self.send_queues {
+                for _ in 0..queue.len() {
+                    if !is_ready(node, get_now()) {
+                        break;
+                    }
+                    let Ok(request) = queue.try_recv() else { break };
+                    request(node, get_now(), &get_socket_counters);
                 }
-                let Ok(request) = self.send_requests.try_recv() else { break };
-                request(node, get_now(), &get_socket_counters);
             }
             while let Some(command) = self.jobs.take_result() {
                 command(node, get_now());
@@ -389,7 +398,7 @@ impl<N: Driven<Event: QueuedEvent> + 'static> Runner<N> {
                 }
             }
             self.shared.publish_events(node);
-            let can_send = !self.send_requests.is_empty() && accepts_input(node, now);
+            let can_send = self.send_queues.iter().any(|(queue, is_ready)| !queue.is_empty() && is_ready(node, now));
             let has_ended = node.has_ended() && !state.node.is_sending();
             if has_ended || shutdown.is_some_and(|shutdown| shutdown.has_timed_out(now.instant)) {
                 state.node.node_mut().abort_shutdown();
@@ -404,7 +413,7 @@ impl<N: Driven<Event: QueuedEvent> + 'static> Runner<N> {
 /// Also runs if the node panics, so that no reader waits forever.
 impl<N: Driven<Event: QueuedEvent>> Drop for Runner<N> {
     fn drop(&mut self) {
-        self.send_requests.close();
+        self.send_queues.iter_mut().for_each(|(queue, _)| queue.close());
         self.shared.events.close();
     }
 }

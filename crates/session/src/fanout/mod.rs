@@ -32,6 +32,7 @@ const ORDER_RESOLUTION: Duration = Duration::from_millis(30);
 const RESEND_DURATION: Duration = Duration::from_secs(1);
 /// The backlog of a link that has not subscribed yet consists of the bundles of this period.
 const UNSUBSCRIBED_BACKLOG_MS: u16 = 500;
+const BASE_DRAIN_DURATION_S: f64 = 1.0;
 /// Two copies of a stream need this multiple of its mean rate.
 const COPY_HEADROOM: f64 = 2.5;
 /// A forwarded final bundle is repeated after the first of these times, and then at the second. A link gives up on a
@@ -196,11 +197,6 @@ impl Fanout {
         has_base_layer && !self.cache.holds_video() && self.feeds.get(&link).is_some_and(Feed::omits_video)
     }
 
-    /// Returns whether `link` is being fed video beside audio or data, so that it omits the video if it falls behind.
-    pub fn can_omit_video(&self, link: LinkId) -> bool {
-        self.cache.has_video_beside_base_layer() && self.feeds.get(&link).is_some_and(|feed| !feed.omits_video())
-    }
-
     /// Returns whether `link` is being fed.
     pub fn is_subscribed(&self, link: LinkId) -> bool {
         self.feeds.contains_key(&link)
@@ -235,15 +231,34 @@ impl Fanout {
         endpoint: &Endpoint,
     ) -> Option<Duration> {
         let status = endpoint.get_status(link).filter(|status| !is_silent(now, status.last_received, status.rtt))?;
-        let unsent_length = match self.feeds.get(&link) {
-            Some(feed) => feed.get_unsent_length(&self.cache) + status.queued_media_length,
-            None => {
-                let start_index = self.cache.find_start(now, Start::Recent(UNSUBSCRIBED_BACKLOG_MS));
-                self.cache.get_length(start_index..self.cache.get_end_index(), LayerSet::ALL)
-            }
-        };
-        let rate = status.get_media_rate().min(MAX_CACHED_LENGTH as f64);
-        Some(Duration::from_secs_f64((unsent_length + extra_length) as f64 / rate))
+        let queued_length = if self.is_subscribed(link) { status.queued_media_length } else { 0 };
+        let layers = self.feeds.get(&link).map_or(LayerSet::ALL, Feed::get_layers);
+        let length = self.get_unsent_length(now, link, layers) + queued_length + extra_length;
+        Some(Duration::from_secs_f64(length as f64 / status.get_media_rate().min(MAX_CACHED_LENGTH as f64)))
+    }
+
+    /// Like [`get_backlog`](Self::get_backlog) for layer 0 alone, without the part that the rate beyond that layer's drains
+    /// within `BASE_DRAIN_DURATION_S`. Audio that has only waited behind video thereby delays no further audio.
+    pub fn get_base_backlog(
+        &self,
+        now: Instant,
+        link: LinkId,
+        extra_length: usize,
+        endpoint: &Endpoint,
+    ) -> Option<Duration> {
+        let status = endpoint.get_status(link).filter(|status| !is_silent(now, status.last_received, status.rtt))?;
+        let queued_length = if self.cache.has_video() { 0 } else { status.queued_media_length };
+        let length = self.get_unsent_length(now, link, LayerSet::with_rendition(0)) + queued_length + extra_length;
+        let rate = status.get_media_rate().min(MAX_CACHED_LENGTH as f64 / (1.0 + BASE_DRAIN_DURATION_S));
+        let drained_length = (rate - f64::from(self.cache.cumulative_rates()[0])).max(0.0) * BASE_DRAIN_DURATION_S;
+        Some(Duration::from_secs_f64((length as f64 - drained_length).max(0.0) / rate))
+    }
+
+    /// Returns the length of `layers` of the cached bundles that `link` has yet to get.
+    fn get_unsent_length(&self, now: Instant, link: LinkId, layers: LayerSet) -> usize {
+        let find_recent_index = || self.cache.find_start(now, Start::Recent(UNSUBSCRIBED_BACKLOG_MS));
+        let start_index = self.feeds.get(&link).map_or_else(find_recent_index, |feed| feed.next_index);
+        self.cache.get_length(start_index..self.cache.get_end_index(), layers)
     }
 
     /// Hands a batch to the next few links that are due, and returns those links.

@@ -199,10 +199,9 @@ impl Cache {
         &self.rates.cumulative_rates
     }
 
-    /// Returns whether a broadcast offers video beside audio or data.
-    pub fn has_video_beside_base_layer(&self) -> bool {
-        let rates = &self.rates.cumulative_rates;
-        rates[0] > rates::HEADER_RATE && rates[1..].iter().any(|rate| *rate > 0.0)
+    /// Returns whether any rendition is on offer.
+    pub fn has_video(&self) -> bool {
+        self.rates.cumulative_rates[1..].iter().any(|rate| *rate > 0.0)
     }
 
     /// Returns the lowest rendition that is on offer, or 1 if none is.

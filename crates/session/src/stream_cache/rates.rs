@@ -11,7 +11,7 @@ const MIN_RATE_DURATION_S: f32 = 1.0;
 const MAX_STEP_RATIO: f32 = 0.6;
 const CALL_VIDEO_LAYER: usize = 1;
 /// The bytes per second of bundle and frame headers on a link that is short of rate.
-pub const HEADER_RATE: f32 = 1500.0;
+const HEADER_RATE: f32 = 1500.0;
 
 /// Bytes per second for each layer, with 0 for a layer that is not on offer.
 pub type LayerRates = [f32; MAX_LAYER_COUNT];

@@ -14,6 +14,7 @@ use super::client::{Activity, Client, Exit, Shared, Sink};
 use super::emulated_host::{EmulatedHost, Links};
 use super::transfer::DataSource;
 use super::{Context, Progress};
+use crate::live_input::LiveInput;
 use crate::media::{MediaSource, get_max_audio_length, number_renditions};
 use crate::plan::Member;
 use crate::record::{RunTime, SenderInfo, SenderRecorder};
@@ -28,6 +29,7 @@ pub struct Party {
     source: Option<MediaSource>,
     /// The media that waits for the node, if the input is blocking.
     blocked_input: Option<VecDeque<Vec<OutgoingFrame>>>,
+    live_input: LiveInput,
     data_source: DataSource,
     recorder: SenderRecorder,
     call: u32,
@@ -70,6 +72,7 @@ impl Party {
             sink,
             source,
             blocked_input,
+            live_input: LiveInput::default(),
             data_source,
             recorder,
             call,
@@ -118,7 +121,7 @@ impl Client for Party {
                     _ = self.host.node_mut().send_renditions(local_now, frames);
                 }
             } else {
-                while let Some(frames) = source.poll_renditions(time) {
+                while let Some(frames) = self.live_input.poll_frames(source, time, self.host.node(), local_now) {
                     if self.host.node_mut().send_renditions(local_now, number_renditions(&frames)).is_err() {
                         source.handle_refusal(&frames[0]);
                     }
@@ -158,8 +161,8 @@ impl Client for Party {
     }
 
     fn poll_timeout(&self, context: &Context) -> Option<Instant> {
-        let capture_time =
-            self.source.as_ref().and_then(MediaSource::poll_timeout).map(|time| context.get_instant(time));
+        let capture_time = self.source.as_ref().and_then(|source| self.live_input.poll_timeout(source));
+        let capture_time = capture_time.map(|time| context.get_instant(time));
         find_earliest([self.host.poll_node_timeout(), capture_time, self.get_deadline()])
     }
 
@@ -169,6 +172,7 @@ impl Client for Party {
 
     fn finish(self: Box<Self>, shared: &mut Shared, now: Now, exit: Exit) {
         shared.add_counters("call", &self.host.node().counters());
+        shared.add_counters("call", &self.live_input.counters);
         shared.add_counters("call", &self.host.get_browser_counters());
         self.sink.finish(shared, shared.context.get_run_time(now), exit);
     }

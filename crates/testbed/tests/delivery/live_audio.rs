@@ -52,7 +52,6 @@ fn excess_video_does_not_make_live_audio_late() {
 }
 
 #[test]
-#[should_panic(expected = "too little audio at 200 kbit/s")]
 fn excess_video_does_not_make_live_audio_late_at_200_kbps() {
     assert_audio_delivered(200.0);
 }

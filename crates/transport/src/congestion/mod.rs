@@ -328,6 +328,23 @@ impl Controller {
             self.bucket.add_headroom(self.get_source_rate() / self.media_share);
         }
         self.update_policy(now);
+        tracing::trace!(
+            ?change,
+            rate = self.policy.pacing_rate as u64,
+            burst_length = self.policy.burst_length as u64,
+            loss_percent = (self.policy.repair_loss * 100.0) as u8,
+            layer = self.policy.max_layer,
+            padding_rate = self.policy.padding_rate as u64,
+            source_rate = self.get_source_rate() as u64,
+            delivery_rate = sample.delivery_rate as u64,
+            train_rate = sample.train_rate as u64,
+            lost_count = sample.lost_count,
+            expected_count = sample.expected_count,
+            queue_delay_s = sample.min_delay_s,
+            backlog_length,
+            is_overloaded = self.is_path_overloaded,
+            "a report completed a sample"
+        );
         vote
     }
 

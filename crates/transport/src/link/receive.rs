@@ -245,6 +245,7 @@ impl Link {
             self.media.receives_held_media =
                 feedback.media_flags & Feedback::MEDIA_HELD_FLAG != 0 && !self.is_initiator;
             let queued_length = self.get_queued_length(Flow::Media);
+            let _span = tracing::trace_span!("link", peer = %self.address).entered();
             let vote = self.controller.handle_report(now, &feedback.arrivals, timestamp, queued_length, self.config);
             vote.into_iter().for_each(|vote| deliver(Delivery::Vote(vote)));
             self.media.size.handle_report(&feedback.arrivals, newest_send_time);

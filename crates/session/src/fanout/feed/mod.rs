@@ -254,11 +254,6 @@ impl Feed {
         self.layer >= find_offered_layer(&self.get_layer_rates(cache), TOP_LAYER)
     }
 
-    /// Returns the length of the cached bundles that this feed has yet to send.
-    pub fn get_unsent_length(&self, cache: &Cache) -> usize {
-        cache.get_length(self.next_index..cache.get_end_index(), self.get_layers())
-    }
-
     /// Sends the next bundles to `link` if it has room. The turn was due at `due_time`.
     pub fn run_turn(
         &mut self,
@@ -362,7 +357,7 @@ impl Feed {
         boundary.unwrap_or(cache.get_end_index())
     }
 
-    fn get_layers(&self) -> LayerSet {
+    pub fn get_layers(&self) -> LayerSet {
         if self.is_selective { LayerSet::with_rendition(self.layer) } else { (0..=self.layer).collect() }
     }
 
