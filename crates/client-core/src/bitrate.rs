@@ -21,6 +21,10 @@ const DECREASE_RATIO: f64 = 0.9;
 /// A train that fits a shaper's bucket inflates the link's rate. So at `t` after any rate, the estimate is at most that
 /// rate doubled `(t / GROWTH_S)²` times, until `t` is `HISTORY_DURATION`.
 const GROWTH_S: f64 = 10.0;
+/// In this range of `t` the estimate has used up its headroom, and `t`
+/// advances at `PLATEAU_SPEED`. As in CUBIC, it so passes the last bottleneck slowly, and overflows a bucket by little.
+const PLATEAU_S: std::ops::Range<f64> = 6.5..15.0;
+const PLATEAU_SPEED: f64 = 0.25;
 const HISTORY_DURATION: Duration = Duration::from_secs(30);
 /// Rates within this factor share an entry of `min_rates`, which bounds its length.
 const RATE_RESOLUTION: f64 = 1.02;
@@ -106,7 +110,7 @@ impl EncoderRate {
             _ => self.min_rates.push_back((now, path_rate)),
         }
         while self.min_rates.pop_front_if(|(time, _)| *time + HISTORY_DURATION < now).is_some() {}
-        let get_limit = |(time, rate): &(Instant, f64)| rate * ((now - *time).as_secs_f64() / GROWTH_S).powi(2).exp2();
+        let get_limit = |(time, rate): &(Instant, f64)| rate * get_growth((now - *time).as_secs_f64());
         let rate = self.min_rates.iter().map(get_limit).fold(max_rate, f64::min);
         // Without a bottleneck the link's rate is a lower bound.
         if self.bottleneck_time.is_none_or(|time| time + HISTORY_DURATION < now) {
@@ -120,6 +124,12 @@ impl EncoderRate {
         let overhead_rate = f64::from(self.overhead.get_kbps()) * 125.0;
         (rate * utilization - overhead_rate).max(rate * MIN_PAYLOAD_SHARE)
     }
+}
+
+/// Returns the factor by which the estimate may exceed a rate of `elapsed_s` ago.
+fn get_growth(elapsed_s: f64) -> f64 {
+    let plateau_s = elapsed_s.clamp(PLATEAU_S.start, PLATEAU_S.end) - PLATEAU_S.start;
+    ((elapsed_s - plateau_s * (1.0 - PLATEAU_SPEED)) / GROWTH_S).powi(2).exp2()
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindrelay_proto::{Bundle, Instant, StreamId, Track};
+use blindrelay_proto::{Bundle, Instant, Track};
 use blindrelay_session::Fanout;
 use blindrelay_transport::LinkId;
 use bytes::Bytes;
@@ -37,9 +37,9 @@ pub struct Outgoing {
 
 impl Outgoing {
     /// Bundles are at least `bundle_interval` apart, unless one is full.
-    pub fn new(stream: StreamId, bundle_interval: Duration) -> Self {
+    pub fn new(fanout: Fanout, bundle_interval: Duration) -> Self {
         Self {
-            fanout: Fanout::new(stream),
+            fanout,
             bundle_interval,
             last_bundle: Instant::ZERO,
             open_length: None,

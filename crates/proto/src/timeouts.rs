@@ -73,7 +73,9 @@ pub const MAX_ROUND_TRIP: Duration = Duration::from_millis(600);
 /// The bound of P5 for a join or a resumption.
 pub const MAX_RESUME_DURATION: Duration = Duration::from_secs(3);
 
-/// A broadcast's encoder is asked for a keyframe only if the newest is older than this, so no viewer can raise the bitrate much.
+/// No keyframe is requested while the newest is younger than this.
+pub const MIN_KEYFRAME_AGE: Duration = Duration::from_millis(500);
+/// A broadcast's encoder is rarely asked for a keyframe before the newest has this age, so no viewer can raise the bitrate much.
 pub const MAX_KEYFRAME_AGE: Duration = Duration::from_millis(2200);
 /// The least interval between two keyframe requests of a broadcast, on a link or to the encoder.
 pub const KEYFRAME_REQUEST_INTERVAL: Duration = Duration::from_secs(1);

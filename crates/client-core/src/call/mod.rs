@@ -474,6 +474,9 @@ impl CallNode {
                 self.sender.repeat_last_bundle(now.instant, &self.connection);
             }
         }
+        if self.sender.keyframe_requests_mut().poll_request(now.instant) {
+            self.events.push_back(CallEvent::KeyframeRequested);
+        }
         self.seal_segments(now);
         self.sender.advance(now.instant, &mut self.session, &mut self.connection);
     }

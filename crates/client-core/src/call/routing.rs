@@ -141,7 +141,8 @@ impl CallNode {
                 self.sender.handle_status(peer_rate, added_interval, &mut self.connection);
                 self.sender.is_video_refused = refuses_video;
             }
-            (_, Message::CallStatus { .. }) => {}
+            (_, Message::KeyframeRequest) if is_current => self.sender.keyframe_requests_mut().record_request(),
+            (_, Message::CallStatus { .. } | Message::KeyframeRequest) => {}
             _ => self.connection.endpoint.counters_mut().increment("unexpected_message"),
         }
     }

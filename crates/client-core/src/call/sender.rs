@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use blindrelay_e2ee::{CallSession, KEEP_ALIVE_INTERVAL};
 use blindrelay_proto::time::find_earliest;
-use blindrelay_proto::timeouts::{MAX_CALL_BACKLOG, MAX_RESUME_DURATION, MAX_ROUND_TRIP};
+use blindrelay_proto::timeouts::{MAX_RESUME_DURATION, MAX_ROUND_TRIP};
 use blindrelay_proto::{Instant, StreamId, Track};
-use blindrelay_session::RenditionRequest;
 use blindrelay_session::message::Start;
+use blindrelay_session::{Fanout, KeyframeRequests, RenditionRequest};
 use blindrelay_transport::LinkId;
 
 use super::renditions::RenditionSelector;
@@ -75,7 +75,7 @@ impl MediaSender {
     /// Returns the sender of one session.
     pub fn new(stream: StreamId) -> Self {
         Self {
-            outgoing: Outgoing::new(stream, MIN_BUNDLE_INTERVAL),
+            outgoing: Outgoing::new(Fanout::new_for_call(stream), MIN_BUNDLE_INTERVAL),
             renditions: RenditionSelector::default(),
             encoder_rate: EncoderRate::default(),
             open_payload_length: 0,
@@ -260,6 +260,10 @@ impl MediaSender {
         self.relay_interval * 2
     }
 
+    pub fn keyframe_requests_mut(&mut self) -> &mut KeyframeRequests {
+        &mut self.outgoing.fanout.keyframe_requests
+    }
+
     pub fn has_link(&self) -> bool {
         self.link.is_some()
     }
@@ -344,7 +348,6 @@ impl MediaSender {
         if self.outgoing.get_bundle_time().is_some_and(|bundle_time| bundle_time <= now) {
             self.finish_bundle(now, session);
         }
-        self.outgoing.fanout.skip_late_bundles(now, MAX_CALL_BACKLOG, &mut connection.endpoint);
         self.outgoing.fanout.advance(now, &mut connection.endpoint);
     }
 

@@ -1,9 +1,14 @@
 //! What the publisher's video consists of, and whether any of it arrives.
 
+use std::time::Duration;
+
 use blindrelay_e2ee::MAX_KEYFRAME_WAIT;
 use blindrelay_proto::bundle::MAX_LAYER_COUNT;
 use blindrelay_proto::{Bundle, Instant};
 use blindrelay_session::RenditionRequest;
+
+/// A relay that sends a keyframe as a still shows within this time that it omits the next picture.
+const STILL_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// One encoding of a broadcast's video.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,6 +31,8 @@ pub struct RenditionTracker {
     /// Until when omitted video may be the wait for a first keyframe. The first omission starts that wait.
     keyframe_deadline: Option<Instant>,
     is_video_omitted: bool,
+    /// Until when the keyframe that has ended an omission may be a still.
+    still_deadline: Instant,
     request: RenditionRequest,
     application_max: Option<u8>,
 }
@@ -40,6 +47,10 @@ impl RenditionTracker {
             self.keyframe_deadline.take_if(|_| !self.is_video_omitted);
         }
         let rendition = bundle.find_expected_rendition(self.request.current);
+        if bundle.has_video() {
+            let may_be_still = bundle.has_keyframe() && self.is_video_omitted && self.is_video_omitted(now);
+            self.still_deadline = if may_be_still { now + STILL_TIMEOUT } else { Instant::ZERO };
+        }
         if bundle.has_video() || frame_counts[rendition] == 0 {
             self.is_video_omitted = false;
         } else if bundle.get_first_sequence().saturating_sub(1) <= self.sequence {
@@ -101,6 +112,7 @@ impl RenditionTracker {
 
     /// Returns whether the relay left out the publisher's newest video, although the viewer wants it and could decode it.
     pub fn is_video_omitted(&self, now: Instant) -> bool {
-        self.is_video_omitted && self.keyframe_deadline.is_some_and(|deadline| deadline <= now)
+        (self.is_video_omitted || now < self.still_deadline)
+            && self.keyframe_deadline.is_some_and(|deadline| deadline <= now)
     }
 }

@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use blindrelay_proto::time::find_earliest;
-use blindrelay_proto::timeouts::MAX_CALL_BACKLOG;
 use blindrelay_proto::{Bundle, Instant, StreamId};
 use blindrelay_session::message::{Message, Start};
 use blindrelay_session::{Fanout, MessageEndpoint};
@@ -57,9 +56,8 @@ struct EarlyBundle {
 impl Direction {
     /// Returns when it must run next.
     fn advance(&mut self, context: &mut Context<'_>) -> Option<Instant> {
-        self.fanout.skip_late_bundles(context.now.instant, MAX_CALL_BACKLOG, context.endpoint);
-        self.fanout.skip_audio_between_data(context.now.instant, MAX_CALL_BACKLOG, context.endpoint);
         self.fanout.advance(context.now.instant, context.endpoint);
+        self.fanout.keyframe_requests.send_due_request(context.now.instant, Some(self.sender), context.endpoint);
         self.fanout.discard_sent(context.now.instant);
         self.fanout.poll_timeout()
     }
@@ -124,7 +122,7 @@ impl Bridges {
             self.directions.push(Direction {
                 sender,
                 receiver,
-                fanout: Fanout::new(stream),
+                fanout: Fanout::new_for_call(stream),
                 last_bundle: None,
                 onward_rate: None,
                 next_status_check: now + STATUS_CHECK_INTERVAL,
@@ -153,6 +151,13 @@ impl Bridges {
     pub fn set_onward_rate(&mut self, link: LinkId, rate: u32) {
         if let Some(direction) = self.directions.iter_mut().find(|direction| direction.receiver == link) {
             direction.onward_rate = Some(rate);
+        }
+    }
+
+    /// Records a keyframe request of the relay at `link`, for the party whose media it gets.
+    pub fn record_keyframe_request(&mut self, link: LinkId) {
+        if let Some(direction) = self.directions.iter_mut().find(|direction| direction.receiver == link) {
+            direction.fanout.keyframe_requests.record_request();
         }
     }
 

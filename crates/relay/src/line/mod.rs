@@ -194,6 +194,9 @@ impl Line {
             (PeerRole::Transit | PeerRole::Parent, Message::CallStatus { peer_rate, .. }) => {
                 self.bridges.set_onward_rate(link, peer_rate);
             }
+            (PeerRole::Transit | PeerRole::Parent, Message::KeyframeRequest) => {
+                self.bridges.record_keyframe_request(link)
+            }
             (PeerRole::Parent, message) => {
                 if let Some(transit) = &mut self.transit {
                     transit.handle_message(context, link, &message);

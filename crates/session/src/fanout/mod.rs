@@ -1,6 +1,6 @@
 //! A stream's recent bundles, and the subscriptions that are fed from them.
 
-mod feed;
+mod scheduler;
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -13,9 +13,9 @@ use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
 
-pub use self::feed::RenditionRequest;
-pub use self::feed::is_silent;
-use self::feed::{Feed, MAX_DATA_AGE, has_secondary_data};
+pub use self::scheduler::RenditionRequest;
+pub use self::scheduler::is_silent;
+use self::scheduler::{FeedScheduler, MAX_DATA_AGE, has_secondary_data};
 use crate::keyframe_requests::KeyframeRequests;
 use crate::message::Start;
 use crate::stream_cache::{Cache, Hold, LayerRates, MAX_CACHED_LENGTH};
@@ -56,7 +56,7 @@ pub struct Fanout {
     /// Feeds that wait for a keyframe record requests here, and appended keyframes answer them.
     pub keyframe_requests: KeyframeRequests,
     cache: Cache,
-    feeds: IndexMap<LinkId, Feed, FxBuildHasher>,
+    feeds: IndexMap<LinkId, FeedScheduler, FxBuildHasher>,
     /// When each of `feeds` is due. A scan reads only this for the feeds that are not.
     due_times: Vec<Instant>,
     /// When the feeds are examined next, or `Instant::MAX`.
@@ -79,6 +79,13 @@ impl Fanout {
             due_feeds: Vec::new(),
             next_end_repeat: Instant::MAX,
         }
+    }
+
+    /// Returns an empty fan-out for one direction of a call. Its live audio expires, and waits less behind a still.
+    pub fn new_for_call(stream: StreamId) -> Self {
+        let mut fanout = Self::new(stream);
+        fanout.cache.is_call = true;
+        fanout
     }
 
     /// Appends `bytes`, which decode to `bundle`. It is never sent back to the link of its `origin`.
@@ -136,25 +143,25 @@ impl Fanout {
 
     /// Starts or restarts feeding `link` with every layer that fits its rate.
     pub fn subscribe(&mut self, now: Instant, link: LinkId, start: Start) {
-        self.insert_feed(now, link, Feed::new(now, start, None, &self.cache));
+        self.insert_feed(now, link, FeedScheduler::new(now, start, None, &self.cache));
     }
 
     /// Like [`subscribe`](Self::subscribe), for a link that is still delivering the bundles up to `queued_sequence`.
     /// The feed sends those again only if the link abandons them.
     pub fn resubscribe(&mut self, now: Instant, link: LinkId, start: Start, queued_sequence: u64) {
         let held_sequence = if let Start::After(sequence) = start { sequence } else { 0 };
-        let feed = Feed::new(now, Start::After(queued_sequence.max(held_sequence)), None, &self.cache);
+        let feed = FeedScheduler::new(now, Start::After(queued_sequence.max(held_sequence)), None, &self.cache);
         self.insert_feed(now, link, feed.with_held_sequence(held_sequence));
     }
 
     /// Like [`subscribe`](Self::subscribe), but each layer above 0 starts only after a probe has carried its rate.
     pub fn subscribe_with_probing(&mut self, now: Instant, link: LinkId, start: Start) {
-        self.insert_feed(now, link, Feed::new(now, start, None, &self.cache).with_base_layer());
+        self.insert_feed(now, link, FeedScheduler::new(now, start, None, &self.cache).with_base_layer());
     }
 
     /// Like [`subscribe`](Self::subscribe), but each layer above 0 starts at its next keyframe.
     pub fn subscribe_from_next_keyframe(&mut self, now: Instant, link: LinkId, start: Start) {
-        self.insert_feed(now, link, Feed::new(now, start, None, &self.cache).with_keyframe_wait());
+        self.insert_feed(now, link, FeedScheduler::new(now, start, None, &self.cache).with_keyframe_wait());
     }
 
     /// Returns the bytes per second of all layers.
@@ -165,7 +172,7 @@ impl Fanout {
     /// Starts or restarts feeding `link` with layer 0 and one rendition: at first the lowest or the one that the viewer
     /// is playing, and then the highest that fits its rate.
     pub fn subscribe_viewer(&mut self, now: Instant, link: LinkId, start: Start, request: RenditionRequest) {
-        self.insert_feed(now, link, Feed::new(now, start, Some(request), &self.cache));
+        self.insert_feed(now, link, FeedScheduler::new(now, start, Some(request), &self.cache));
     }
 
     /// Sets the highest rendition of the viewer at `link`, or 0 for no video.
@@ -194,7 +201,7 @@ impl Fanout {
     /// Returns whether the stream has audio or data, and `link` is being fed nothing else.
     pub fn sends_only_base_layer(&self, link: LinkId) -> bool {
         let has_base_layer = self.cache.cumulative_rates()[0] > 0.0;
-        has_base_layer && !self.cache.holds_video() && self.feeds.get(&link).is_some_and(Feed::omits_video)
+        has_base_layer && !self.cache.holds_video() && self.feeds.get(&link).is_some_and(FeedScheduler::omits_video)
     }
 
     /// Returns whether `link` is being fed.
@@ -232,7 +239,7 @@ impl Fanout {
     ) -> Option<Duration> {
         let status = endpoint.get_status(link).filter(|status| !is_silent(now, status.last_received, status.rtt))?;
         let queued_length = if self.is_subscribed(link) { status.queued_media_length } else { 0 };
-        let layers = self.feeds.get(&link).map_or(LayerSet::ALL, Feed::get_layers);
+        let layers = self.feeds.get(&link).map_or(LayerSet::ALL, FeedScheduler::get_layers);
         let length = self.get_unsent_length(now, link, layers) + queued_length + extra_length;
         Some(Duration::from_secs_f64(length as f64 / status.get_media_rate().min(MAX_CACHED_LENGTH as f64)))
     }
@@ -297,34 +304,11 @@ impl Fanout {
 
     /// Drops the bundles that every feed has sent and will not resend, for an owner that expects no more subscriptions.
     pub fn discard_sent(&mut self, now: Instant) {
-        let end_index = self.feeds.values().map(Feed::get_retained_index).fold(self.cache.get_end_index(), u64::min);
+        let end_index =
+            self.feeds.values().map(FeedScheduler::get_retained_index).fold(self.cache.get_end_index(), u64::min);
         let resend_duration = if has_secondary_data(now, &self.cache) { MAX_DATA_AGE } else { RESEND_DURATION };
         let is_recent = |index: &u64| self.cache.get(*index).arrival + resend_duration >= now;
         self.cache.discard_before((self.cache.first_index()..end_index).find(is_recent).unwrap_or(end_index));
-    }
-
-    /// Restarts each feed at the newest bundle if it is behind with audio alone, and a bundle is unacknowledged for `max_wait`
-    /// beyond a round trip. A feed without spare rate would otherwise stay that far behind.
-    pub fn skip_late_bundles(&mut self, now: Instant, max_wait: Duration, endpoint: &mut Endpoint) {
-        for (link, feed) in self.feeds.iter_mut().filter(|(_, feed)| feed.has_audio_backlog(now, &self.cache)) {
-            let base_rtt = endpoint.get_status(*link).map_or(Duration::ZERO, |status| status.base_rtt);
-            if let count @ 1.. = feed.skip_late_bundles(now, max_wait + base_rtt, &self.cache) {
-                endpoint.abandon_media(*link);
-                endpoint.counters_mut().add("bundle_expired_unsent", count);
-            }
-        }
-    }
-
-    /// Like [`skip_late_bundles`](Self::skip_late_bundles) for audio with some data, whose bundles are still sent. It is
-    /// for an owner that cannot make the source wait.
-    pub fn skip_audio_between_data(&mut self, now: Instant, max_wait: Duration, endpoint: &mut Endpoint) {
-        if !has_secondary_data(now, &self.cache) {
-            return;
-        }
-        for (link, feed) in self.feeds.iter_mut().filter(|(_, feed)| feed.has_base_layer_backlog(&self.cache)) {
-            let base_rtt = endpoint.get_status(*link).map_or(Duration::ZERO, |status| status.base_rtt);
-            feed.skip_audio_between_data(now, max_wait + base_rtt, *link, &self.cache, endpoint);
-        }
     }
 
     /// Returns for how long the most urgent feed has waited for its turn.
@@ -340,7 +324,7 @@ impl Fanout {
         Some(time).filter(|time| *time != Instant::MAX)
     }
 
-    fn insert_feed(&mut self, now: Instant, link: LinkId, feed: Feed) {
+    fn insert_feed(&mut self, now: Instant, link: LinkId, feed: FeedScheduler) {
         tracing::debug!(?link, layer = feed.layer, "a feed started");
         let (index, _) = self.feeds.insert_full(link, feed);
         self.due_times.resize(self.feeds.len(), now);

@@ -78,6 +78,8 @@ pub struct Cache {
     pub hold: Option<Hold>,
     /// Whether the source sends as fast as the link's backlog allows.
     pub has_adaptive_source: bool,
+    /// Whether the stream is one direction of a call, whose frames are useless after a few hundred milliseconds.
+    pub is_call: bool,
     stream: StreamId,
     bundles: VecDeque<CachedBundle>,
     first_index: u64,
@@ -86,6 +88,8 @@ pub struct Cache {
     end_offsets: [u32; MAX_LAYER_COUNT],
     /// For each layer, the index of its newest keyframe.
     keyframe_indexes: [Option<u64>; MAX_LAYER_COUNT],
+    /// For each layer, the bytes that it has in the bundle of that keyframe.
+    keyframe_lengths: [u32; MAX_LAYER_COUNT],
     /// When the newest bundle with a frame of the data track arrived.
     pub last_data_arrival: Option<Instant>,
     /// Whether the newest bundle ends the broadcast.
@@ -100,12 +104,14 @@ impl Cache {
             offered_rates: None,
             hold: None,
             has_adaptive_source: false,
+            is_call: false,
             stream,
             bundles: VecDeque::new(),
             first_index: 0,
             cached_length: 0,
             end_offsets: [0; MAX_LAYER_COUNT],
             keyframe_indexes: [None; MAX_LAYER_COUNT],
+            keyframe_lengths: [0; MAX_LAYER_COUNT],
             last_data_arrival: None,
             has_ended: false,
             rates: RateTable::default(),
@@ -119,6 +125,11 @@ impl Cache {
             lengths[usize::from(header.layer)] += ciphertext.len() as u32;
             if header.is_keyframe {
                 self.keyframe_indexes[usize::from(header.layer)] = Some(self.get_end_index());
+            }
+        }
+        for (layer, index) in self.keyframe_indexes.into_iter().enumerate() {
+            if index == Some(self.get_end_index()) {
+                self.keyframe_lengths[layer] = lengths[layer];
             }
         }
         let has_data = bundle.frames().any(|(header, _)| header.track == Track::Data);
@@ -244,6 +255,15 @@ impl Cache {
         let layer = self.get_lowest_rendition();
         let index = self.keyframe_indexes[usize::from(layer)]?;
         (index >= self.first_index && now <= self.get(index).arrival + KEYFRAME_RETENTION).then_some((index, layer))
+    }
+
+    /// Returns the bytes that each of `layers` has in the bundle of its newest keyframe, even if that is no longer cached.
+    pub fn get_keyframe_length(&self, layers: LayerSet) -> usize {
+        (0..)
+            .zip(self.keyframe_lengths)
+            .filter(|(layer, _)| layers.contains(*layer))
+            .map(|(_, length)| length as usize)
+            .sum()
     }
 
     pub fn find_start(&self, now: Instant, start: Start) -> u64 {

@@ -82,6 +82,7 @@ impl Wire {
         self.close_socket(owner);
         self.client_count += 1;
         let address = address.unwrap_or((Ipv4Addr::from(FIRST_ADDRESSES[1] + self.client_count), PORT).into());
+        tracing::debug!(%member, %address, "a socket was bound");
         self.addresses.insert(owner, address);
         self.owners.insert(address, owner);
         self.members.insert(address, member);

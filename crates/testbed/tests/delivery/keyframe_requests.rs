@@ -57,3 +57,16 @@ fn viewer_requests_a_keyframe_after_frames_were_lost_before_its_relay() {
         assert!(matches!(times_ms[..], [_, 12_000..15_000, ..]), "times_ms = {times_ms:?}, seed = {seed}");
     }
 }
+
+#[test]
+fn keyframe_is_requested_soon_after_the_previous_one() {
+    for seed in 0..4 {
+        let times_ms = collect_keyframe_times(seed, 6000, |network, time_ms| {
+            if matches!(time_ms, 2600 | 2900) {
+                network.viewer.as_mut().unwrap().node_mut().set_max_rendition((time_ms == 2600).then_some(0));
+            }
+            None
+        });
+        assert!(matches!(times_ms[..], [_, 2900..3400]), "times_ms = {times_ms:?}, seed = {seed}");
+    }
+}

@@ -226,10 +226,11 @@ fn blocking_input_loses_no_frame_at_the_start_of_a_narrow_uplink() {
 }
 
 #[test]
-#[should_panic(expected = "queue: Policer")]
 fn blocking_input_loses_no_frame_to_a_policer_of_128_kbps_or_less() {
-    for (bandwidth_kbps, data_length) in [(128.0, 16_000), (64.0, 4000)] {
-        create_narrow_case(bandwidth_kbps, data_length, QueueKind::Policer).assert_lossless();
+    for bandwidth_kbps in [128.0, 96.0, 64.0] {
+        for data_length in [1000, 4000, 16_000] {
+            create_narrow_case(bandwidth_kbps, data_length, QueueKind::Policer).assert_lossless();
+        }
     }
 }
 

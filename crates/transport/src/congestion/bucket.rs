@@ -127,6 +127,7 @@ pub struct BucketFit {
     previous_train_rate: f64,
     /// The length of the latest long burst that the reports cover, unless half of it has passed. Otherwise 0.
     unproven_length: f64,
+    has_policer: bool,
 }
 
 impl BucketFit {
@@ -147,6 +148,7 @@ impl BucketFit {
             mean_train_rate: None,
             previous_train_rate: MAX_RATE,
             unproven_length: 0.0,
+            has_policer: false,
         }
     }
 
@@ -266,6 +268,17 @@ impl BucketFit {
     #[cfg(test)]
     pub fn set_measured_rate(&mut self, rate: f64) {
         (self.rate, self.bottleneck_rate) = (rate, rate);
+    }
+
+    /// Lowers the rate below the `rate` that a policer passes.
+    pub fn apply_policer(&mut self, now: Instant, rate: f64) {
+        self.rate = self.rate.min(rate * DECREASE_FACTOR).max(MIN_RATE);
+        (self.bottleneck_rate, self.decrease_time, self.rate_decrease_time) = (self.rate, now, Some(now));
+        self.has_policer = true;
+    }
+
+    pub fn has_policer(&self) -> bool {
+        self.has_policer
     }
 
     pub fn apply_floor(&mut self, floor: f64) {

@@ -132,6 +132,14 @@ impl LayerSelector {
         self.max_layer.into()
     }
 
+    pub fn is_video_withheld(&self) -> bool {
+        self.budget_layer == 0
+    }
+
+    pub fn is_held(&self) -> bool {
+        self.demand.is_held
+    }
+
     pub fn is_adaptive(&self) -> bool {
         self.demand.is_adaptive
     }

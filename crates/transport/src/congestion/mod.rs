@@ -12,6 +12,7 @@ mod delay;
 mod layers;
 mod loss;
 mod pacer;
+mod policer;
 mod remote_budget;
 mod sample;
 mod send_interval;
@@ -41,6 +42,7 @@ use self::bucket::BucketFit;
 use self::delay::RoundTrip;
 use self::layers::{LayerInput, LayerSelector};
 use self::loss::LossEstimator;
+use self::policer::PolicerDetector;
 use self::sample::{Sample, Sampler};
 use self::votes::Voter;
 use crate::LinkConfig;
@@ -116,6 +118,7 @@ pub(crate) struct Controller {
     bucket: BucketFit,
     loss: LossEstimator,
     sampler: Sampler,
+    policer: PolicerDetector,
     voter: Voter,
     overload_end: Instant,
     /// `RECOVERY_DURATION` after the latest sample that indicated an outage.
@@ -151,6 +154,7 @@ impl Controller {
             bucket,
             loss,
             sampler: Sampler::new(now),
+            policer: PolicerDetector::default(),
             voter: Voter::new(now),
             overload_end: Instant::ZERO,
             recovery_end: Instant::ZERO,
@@ -210,6 +214,11 @@ impl Controller {
         self.layers.is_lowered()
     }
 
+    /// Returns whether the endpoint's budget has no room for any video on the link.
+    pub fn is_video_withheld(&self) -> bool {
+        self.layers.is_video_withheld()
+    }
+
     /// Returns the media bytes per second that fit the pacing rate.
     pub fn get_media_rate(&self) -> f64 {
         self.policy.pacing_rate * self.media_share
@@ -227,6 +236,9 @@ impl Controller {
 
     /// Records a send of `length` bytes.
     pub fn record_burst(&mut self, now: Instant, length: usize) {
+        if self.layers.is_held() {
+            self.policer.record_burst(length);
+        }
         if length > 2 * MAX_DATAGRAM_LENGTH {
             self.long_burst.get_or_insert((now, length as f64));
         }
@@ -306,6 +318,14 @@ impl Controller {
         let is_limited = self.is_limited;
         self.is_limited &= !self.bucket.has_usable_train(&sample);
         let change = self.update_bucket(&mut sample, is_limited);
+        if self.layers.is_held()
+            && let Some(rate) = self.policer.detect_policer(&sample)
+        {
+            tracing::debug!(rate, "the link found a policer");
+            self.bucket.apply_policer(now, rate);
+            self.loss.discard_recent_samples();
+            self.loss.halve_link_loss();
+        }
         self.limit_audio_queue(&sample, is_audio_call && now < self.recovery_end);
         // A link without media has too few trains to tell a shared queue from a narrow path.
         let has_shared_queue = sample.has_shared_queue() && self.get_source_rate() > 0.0;
@@ -386,6 +406,10 @@ impl Controller {
     }
 
     fn apply_rate_floor(&mut self, sample: &Sample, backlog_length: f64, config: &LinkConfig) {
+        // A source that waits for the link would follow the floor, and raise it in turn.
+        if self.layers.is_held() && self.bucket.has_policer() {
+            return;
+        }
         let base_demand = self.layers.get_base_rate() / self.media_share;
         let mut floor = base_demand.min(MAX_PROTECTED_DEMAND) * BASE_LAYER_HEADROOM;
         // With no layer left to drop and no queue, a backlog means that other flows' packets displace the audio.

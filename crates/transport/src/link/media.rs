@@ -65,6 +65,10 @@ pub struct MediaStatus {
     pub last_received: Instant,
     /// The smoothed round trip.
     pub rtt: Duration,
+    /// The part of `rtt` that is spent in queues.
+    pub queue_delay: Duration,
+    /// Whether the endpoint's budget has no room for any video on this link.
+    pub is_video_withheld: bool,
     /// Whether the path no longer carries the unacknowledged batches, so that the feed must abandon and resend them.
     pub needs_resend: bool,
 }
@@ -151,6 +155,8 @@ impl Link {
             oldest_position: self.senders[Flow::Media as usize].get_oldest_position(),
             last_received: self.last_received,
             rtt: self.controller.rtt(),
+            queue_delay: self.controller.get_queue_delay(),
+            is_video_withheld: self.controller.is_video_withheld(),
             needs_resend: self.media.needs_resend,
         }
     }

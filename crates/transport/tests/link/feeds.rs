@@ -244,3 +244,38 @@ fn joiner_whose_link_is_too_narrow_for_the_video_loses_no_audio() {
         assert!(accepted.last().unwrap().delay_ms < 500, "seed {seed}: {:?}", accepted.last());
     }
 }
+
+/// The video has 1,200 kbit/s, and a keyframe takes about 0.35 s on the first link and 1.2 s on the second.
+#[test]
+fn link_without_room_for_the_video_gets_stills_unless_they_would_delay_the_audio() {
+    for (bandwidth_kbps, expected_counts) in [(1100.0, 4..=5), (300.0, 0..=0)] {
+        let profile = LinkProfile { bandwidth_kbps, ..create_profile(0.0, 40.0) };
+        let mut broadcast = Broadcast::join(profile, 1, &LADDER[2..], 2000, 500);
+        broadcast.play(8500);
+        let accepted = broadcast.play(10_000);
+        assert_continuous(&accepted, 1);
+        let pictures: Vec<_> = accepted.iter().filter_map(|bundle| bundle.video).collect();
+        assert!(pictures.iter().all(|header| header.is_keyframe), "{pictures:?}");
+        assert!(expected_counts.contains(&pictures.len()), "{} stills at {bandwidth_kbps} kbit/s", pictures.len());
+        assert!(accepted.iter().all(|bundle| bundle.delay_ms < 700), "{accepted:?}");
+    }
+}
+
+/// The link's spare rate would need about 10 s for the backlog.
+#[test]
+fn video_backlog_of_a_resumption_expires_and_the_layer_returns_without_a_probe() {
+    let profile = LinkProfile { bandwidth_kbps: 1800.0, ..create_profile(0.0, 40.0) };
+    let mut broadcast = Broadcast::join(profile, 1, &LADDER[2..], 2000, 100);
+    broadcast.play(6000);
+    broadcast.fanout.unsubscribe(broadcast.pair.server_link);
+    let mut accepted = broadcast.play(2900);
+    let Broadcast { pair, fanout, last_accepted, .. } = &mut broadcast;
+    let request = RenditionRequest { current: 1, ..RenditionRequest::default() };
+    fanout.subscribe_viewer(pair.now.instant, pair.server_link, Start::After(*last_accepted), request);
+    accepted.extend(broadcast.play(1000));
+    assert!(accepted.last().unwrap().delay_ms < 500, "{accepted:?}");
+    accepted.extend(broadcast.play(1700));
+    assert_continuous(&accepted, 1);
+    assert_eq!(get_layer(accepted.last().unwrap()), 1);
+    assert_eq!(broadcast.pair.server.counters().get("layer_lowered"), 0);
+}

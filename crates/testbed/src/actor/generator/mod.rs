@@ -162,6 +162,7 @@ impl Generator {
     /// Processes a datagram that has arrived at `socket`.
     pub fn handle_datagram(&mut self, now: Now, socket: SocketId, source: SocketAddr, datagram: &mut [u8]) {
         if let Some(slot) = self.slots.get_mut(socket) {
+            let _span = tracing::debug_span!("client", member = %slot.member).entered();
             slot.handle_datagram(&self.shared, now, Duration::ZERO, source, datagram);
         }
     }
@@ -279,6 +280,7 @@ impl Generator {
     /// Reads `socket` and gives its client a turn.
     fn run_client(&mut self, mut now: Now, socket: SocketId, network: &mut impl Network) {
         let slot = &mut self.slots[socket];
+        let _span = tracing::debug_span!("client", member = %slot.member).entered();
         if slot.take_read_request() {
             network.receive(socket, |read_time, age, source, datagram| {
                 now = read_time;

@@ -1,4 +1,4 @@
-//! How a feed gets its first picture to the peer, and what it then does with the backlog since that keyframe.
+//! The keyframes that a feed sends by themselves: a peer's first picture, and stills on a link without room for the video.
 
 use std::time::Duration;
 
@@ -6,7 +6,8 @@ use blindrelay_proto::Instant;
 use blindrelay_proto::bundle::LayerSet;
 use blindrelay_transport::{Endpoint, LinkId, MediaStatus};
 
-use super::{Feed, Turn};
+use super::layers::find_offered_layer;
+use super::{FeedScheduler, Turn};
 use crate::stream_cache::Cache;
 
 const KEYFRAME_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -16,8 +17,80 @@ const LIVE_DURATION: Duration = Duration::from_millis(200);
 const MAX_CONTINUED_AGE: Duration = Duration::from_secs(4);
 /// A link that is too narrow for the video still gets the keyframe if that takes less than a viewer's stall timeout.
 const MAX_KEYFRAME_DURATION_S: f64 = 1.2;
+/// The cached bundles from a joiner's keyframe on must arrive within this time, or the feed skips them.
+pub const BACKLOG_TIMEOUT: Duration = Duration::from_secs(2);
+/// A still may delay the audio behind it by this much, including the queues. With one in each interval, stills take at
+/// most about half of the link's rate.
+const MAX_STILL_DELAY_S: f64 = 0.5;
+const MAX_CALL_STILL_DELAY_S: f64 = 0.25;
+const MIN_STILL_INTERVAL: Duration = Duration::from_millis(900);
 
-impl Feed {
+/// The start of a feed at a cached keyframe.
+pub struct Join {
+    pub keyframe_index: u64,
+    /// The backlog ends here.
+    pub end_index: u64,
+    pub deadline: Instant,
+    /// Whether the feed skips the backlog after the keyframe.
+    pub is_skipping: bool,
+    /// Whether nothing follows the keyframe yet. It has the path to itself until it is acknowledged, and survives a step down.
+    pub is_keyframe_pending: bool,
+}
+
+impl FeedScheduler {
+    /// Returns whether a keyframe would start the video that the feed omits, or give its peer a first still.
+    pub fn is_awaiting_keyframe(&self, cache: &Cache) -> bool {
+        self.omits_video()
+            && self.next_index == cache.get_end_index()
+            && ((self.is_picture_missing && self.has_room_for_still)
+                || find_offered_layer(&self.get_layer_rates(cache), self.allowed_layer) > 0)
+    }
+
+    /// Returns whether a keyframe like the lowest rendition's newest would leave the audio behind it in time.
+    pub(super) fn is_still_affordable(&self, now: Instant, status: &MediaStatus, cache: &Cache) -> bool {
+        if self.requested_layer == 0 || status.is_video_withheld || now < self.next_still_time {
+            return false;
+        }
+        let keyframe_length = cache.get_keyframe_length(LayerSet::with_rendition(cache.get_lowest_rendition()));
+        let unsent_length = cache.get_length(self.next_index..cache.get_end_index(), LayerSet::WITHOUT_VIDEO);
+        let duration_s = (keyframe_length + unsent_length + status.queued_length) as f64 / status.media_rate;
+        let max_delay_s = if cache.is_call { MAX_CALL_STILL_DELAY_S } else { MAX_STILL_DELAY_S };
+        keyframe_length > 0 && duration_s + status.queue_delay.as_secs_f64() <= max_delay_s
+    }
+
+    /// Returns the index and the layer of an unsent keyframe that the feed sends as a still.
+    pub(super) fn find_still(&self, now: Instant, cache: &Cache) -> Option<(u64, u8)> {
+        if self.layer > 0 || !self.has_room_for_still {
+            return None;
+        }
+        cache.find_keyframe(now).filter(|(index, _)| *index >= self.next_index.max(self.min_switch_index))
+    }
+
+    pub(super) fn record_still(&mut self, now: Instant, link: LinkId, endpoint: &mut Endpoint) {
+        tracing::debug!(?link, "the feed sent a still");
+        endpoint.counters_mut().increment("still_sent");
+        (self.next_still_time, self.is_picture_missing) = (now + MIN_STILL_INTERVAL, false);
+    }
+
+    /// Returns whether the next bundle is the peer's first picture, which the next turn then sends alone.
+    pub(super) fn start_first_picture(&mut self, now: Instant, status: &MediaStatus, cache: &Cache) -> bool {
+        let picture = self.find_first_picture(now, status, cache);
+        let Some((index, layer)) = picture.filter(|(index, _)| *index == self.next_index) else { return false };
+        self.layer = self.layer.max(layer);
+        self.join = Some(Box::new(Join {
+            keyframe_index: index,
+            end_index: index + 1,
+            deadline: now,
+            is_skipping: false,
+            is_keyframe_pending: true,
+        }));
+        true
+    }
+
+    pub(super) fn has_pending_picture(&self, now: Instant) -> bool {
+        now < self.picture_deadline && self.first_keyframe_index >= Some(self.pending_index)
+    }
+
     /// Returns the index from which the cache must keep the bundles. The feed abandons a pending keyframe that it lacks.
     pub fn get_retained_index(&self) -> u64 {
         self.join.as_ref().filter(|join| join.is_keyframe_pending).map_or(self.next_index, |join| join.keyframe_index)
