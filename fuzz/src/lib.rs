@@ -6,7 +6,7 @@ mod inputs;
 
 use conversations::mutator::{self, Mutator};
 use conversations::{cluster, link, signals};
-use inputs::{binary, bundle_chain, codec_strings, gateway, manifests, mpegts, text};
+use inputs::{binary, bundle_chain, codec_strings, gateway, manifests, mpegts, quic, text};
 
 /// How a target interprets its input.
 enum Kind {
@@ -36,6 +36,7 @@ const TARGETS: &[(&str, Kind)] = &[
     ("cli_input", Kind::Parser(text::parse_cli_input, text::create_cli_inputs)),
     ("manifest_fetch", Kind::Parser(manifests::handle_fetch_input, manifests::create_fetch_inputs)),
     ("gateway_message", Kind::Parser(gateway::parse_message, gateway::create_messages)),
+    ("quic_frames", Kind::Parser(quic::send_packets, quic::create_packets)),
     ("mpegts", Kind::Parser(mpegts::parse_stream, mpegts::create_streams)),
     ("codec_strings", Kind::Parser(codec_strings::parse_frame, codec_strings::create_frames)),
     ("scenario", Kind::Parser(text::parse_scenario, text::read_scenarios)),

@@ -9,12 +9,15 @@
 mod admission;
 #[cfg(any(test, feature = "emulator"))]
 pub mod emulator;
+mod frame;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "this module is the driver")]
 pub mod listener;
 mod pacer;
 mod peer_address;
 mod session;
 mod switch;
+#[cfg(test)]
+mod tests;
 mod tls;
 pub mod web_socket;
 pub mod web_transport;

@@ -207,7 +207,6 @@ async fn web_transport_session_keeps_its_thread_when_the_client_address_changes(
     };
     let exchange_datagrams = async {
         let client = fixture.connect_web_transport_to(inside.local_addr().unwrap()).await.unwrap();
-        // With 0, the datagram would be padding, which the gateway discards.
         for index in 1..=20 {
             rebind_request.notify_one();
             client.send_datagram([index; 900]).unwrap();

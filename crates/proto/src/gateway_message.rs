@@ -7,9 +7,6 @@ pub const MAX_MESSAGE_LENGTH: usize = 16 << 10;
 /// The longest message that either side sends. A message's datagrams arrive together, so a longer one would hide the
 /// rate of the path from the link's congestion controller.
 pub const MAX_SENT_LENGTH: usize = PREFIX_LENGTH + MAX_DATAGRAM_LENGTH;
-/// A WebTransport datagram that the server discards. A QUIC server sends a client's new address at most three times what
-/// it has received from there, until a round trip has proven that address. Pings alone raise that limit too slowly.
-pub const PADDING_DATAGRAM: &[u8] = &[0; 900];
 const PREFIX_LENGTH: usize = 2;
 
 /// A message ends inside a datagram, or a length is not between 1 and [`MAX_DATAGRAM_LENGTH`].

@@ -142,14 +142,3 @@ fn slow_readmission_violates_p5() {
         assert!(resume_ms <= 3000 || !is_held, "P5 is reported as held after {resume_ms} ms without a frame");
     }
 }
-
-#[test]
-#[should_panic = "P5 is violated"]
-fn browsers_keep_their_video_through_a_change_of_address() {
-    let mut scenario = Scenario::parse(include_str!("known-issues/browser-changes-address.toml")).unwrap();
-    assert_p5_holds((1..=10 * SEED_COUNT).filter_map(|seed| {
-        scenario.seed = seed;
-        // A few seeds fail a debug assertion of quinn-proto before they have a verdict.
-        std::panic::catch_unwind(|| simulate(&scenario, &FaultConfig::default()).report).ok()
-    }));
-}

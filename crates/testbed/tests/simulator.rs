@@ -231,6 +231,15 @@ fn a_thousand_relay_switches_deliver_the_source_bytes_once() {
 }
 
 #[test]
+fn browsers_keep_their_video_through_a_change_of_address() {
+    let scenario = Scenario::parse(include_str!("browser-changes-address.toml")).unwrap();
+    for seed in 1..=40 {
+        let report = simulate(&Scenario { seed, ..scenario.clone() }, &FaultConfig::default()).report;
+        assert!(report.is_passed, "seed {seed}: {report}");
+    }
+}
+
+#[test]
 fn browsers_keep_the_promises_through_faults_and_repeat_their_history() {
     let scenario = Scenario::parse(include_str!("../../../scenarios/browsers.toml")).unwrap();
     let run_scenario = || simulate(&scenario, &FaultConfig::default());

@@ -6,4 +6,5 @@ pub mod codec_strings;
 pub mod gateway;
 pub mod manifests;
 pub mod mpegts;
+pub mod quic;
 pub mod text;

@@ -8,13 +8,17 @@ use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Entropy, Instant, Outbox};
 use rustls::quic::KeyChange;
 
-use super::frame::{self, Frame, encode_data_frame, read_frame, read_varint, read_vector, write_varints};
-use super::handshake::{Handshake, encode_request};
-use super::protection::{MIN_PAYLOAD_LENGTH, NUMBER_LENGTH, Protection, TAG_LENGTH};
+use super::handshake::{CRYPTO, Handshake, encode_request};
+use super::protection::{MIN_PAYLOAD_LENGTH, NUMBER_LENGTH, Protection};
 use super::received_packets::{MAX_ACK_DELAY, ReceivedPackets, TIMER_GRANULARITY};
-use super::sent_packets::{PacketContent, RttEstimator, SentPackets};
+use super::sent_packets::{PING, PacketContent, RttEstimator, SentPackets};
+use crate::frame::{
+    self, Frame, SHORT_HEADER, TAG_LENGTH, encode_data_frame, read_frame, read_varint, read_vector, write_varints,
+};
 use crate::session::{HANDSHAKE_TIMEOUT, IDLE_TIMEOUT};
-use crate::web_transport::http::{NO_ERROR, SESSION_STREAM_INDEX, encode_control_stream};
+use crate::web_transport::http::{
+    NO_ERROR, SERVER_CONTROL_STREAM_ID, SESSION_STREAM_ID, SESSION_STREAM_INDEX, encode_control_stream,
+};
 
 /// The indices of the packet number spaces.
 const INITIAL: usize = 0;
@@ -24,11 +28,8 @@ const APPLICATION: usize = 2;
 const INITIAL_TYPE: u8 = 0xc0;
 const HANDSHAKE_TYPE: u8 = 0xe0;
 const RETRY_TYPE: u8 = 0xf0;
-const SHORT_HEADER: u8 = 0x40;
 const VERSION: [u8; 4] = [0, 0, 0, 1];
-const SESSION_STREAM_ID: u64 = 0;
 const CLIENT_CONTROL_STREAM_ID: u64 = 2;
-const SERVER_CONTROL_STREAM_ID: u64 = 3;
 /// The longest UDP payload that Chromium sends. One with an Initial packet is padded to it.
 const MAX_PACKET_LENGTH: usize = 1250;
 /// Chromium's `maxDatagramSize`. It drops longer datagrams.
@@ -70,7 +71,7 @@ impl Space {
             return None;
         }
         if !self.has_frames() && self.sent.needs_ping() {
-            self.unreliable_frames.push(frame::PING);
+            self.unreliable_frames.push(PING);
         }
         let mut payload = Vec::with_capacity(MAX_PACKET_LENGTH);
         let largest_acknowledged = self.received.write_ack(now, &mut payload);
@@ -139,6 +140,11 @@ impl Client {
         self.state
     }
 
+    /// Returns how often the server has updated its keys.
+    pub fn get_key_update_count(&self) -> u32 {
+        self.spaces[APPLICATION].protection.as_ref().map_or(0, Protection::get_update_count)
+    }
+
     /// Processes a UDP payload of the server, which it overwrites, and passes on the session's datagrams in it.
     /// An acknowledgement that is due at once goes to `outbox`.
     pub fn handle_packets(
@@ -161,10 +167,15 @@ impl Client {
 
     /// Sends `datagram`, unless it is too long or the session is not open.
     pub fn send_datagram(&mut self, now: Instant, datagram: &[u8], outbox: &mut Outbox) {
-        if self.state == ClientState::Open && datagram.len() <= MAX_DATAGRAM_LENGTH {
-            let frames = &mut self.spaces[APPLICATION].unreliable_frames;
-            frames.extend([frame::DATAGRAM, SESSION_STREAM_INDEX]);
-            frames.extend(datagram);
+        if datagram.len() <= MAX_DATAGRAM_LENGTH {
+            self.send_frames(now, &[&[frame::DATAGRAM, SESSION_STREAM_INDEX], datagram].concat(), outbox);
+        }
+    }
+
+    /// Sends the encoded `frames` once, if the session is open. They need not be valid, but must fit a packet.
+    pub fn send_frames(&mut self, now: Instant, frames: &[u8], outbox: &mut Outbox) {
+        if self.state == ClientState::Open {
+            self.spaces[APPLICATION].unreliable_frames.extend(frames);
             self.send_packets(now, outbox);
         }
     }
@@ -311,9 +322,9 @@ impl Client {
         while !payload.is_empty() && self.state != ClientState::Closed {
             let frame = read_frame(&mut payload).unwrap_or(Frame::Close);
             is_ack_eliciting |= match frame {
-                Frame::Padding | Frame::Ack { .. } => false,
+                Frame::Padding | Frame::Ack(_) => false,
                 // Contrary to RFC 9000, Chromium does not acknowledge a repeated ID.
-                Frame::NewConnectionId { sequence_number } => self.issued_id_numbers.insert(sequence_number),
+                Frame::NewConnectionId(frame) => self.issued_id_numbers.insert(frame.sequence_number),
                 _ => true,
             };
             self.handle_frame(now, index, frame, handle_datagram);
@@ -327,8 +338,9 @@ impl Client {
     fn handle_frame(&mut self, now: Instant, index: usize, frame: Frame<'_>, handle_datagram: &mut impl FnMut(&[u8])) {
         let space = &mut self.spaces[index];
         match frame {
-            Frame::Ack { ranges, delay } => {
-                let outcome = space.sent.handle_ack(now, &ranges, delay, &mut self.rtt);
+            Frame::Ack(ack) => {
+                let outcome =
+                    space.sent.handle_ack(now, &Vec::from_iter(ack.iterate_ranges()), ack.delay, &mut self.rtt);
                 outcome.largest_acknowledged.into_iter().for_each(|number| space.received.remove_numbers_below(number));
                 if outcome.has_progress {
                     self.probe_count = 0;
@@ -339,7 +351,7 @@ impl Client {
             _ if index != APPLICATION => {}
             Frame::Datagram([SESSION_STREAM_INDEX, datagram @ ..]) => handle_datagram(datagram),
             // A browser sends its request only once it has the server's settings.
-            Frame::Stream { id: SERVER_CONTROL_STREAM_ID } if !self.has_sent_request => {
+            Frame::Stream { id: SERVER_CONTROL_STREAM_ID, .. } if !self.has_sent_request => {
                 self.has_sent_request = true;
                 space.sent.pending_frames.push_back(encode_data_frame(
                     frame::STREAM,
@@ -347,18 +359,14 @@ impl Client {
                     &encode_request(),
                 ));
             }
-            Frame::Stream { id: SESSION_STREAM_ID } => self.state = ClientState::Open,
+            Frame::Stream { id: SESSION_STREAM_ID, .. } => self.state = ClientState::Open,
             // The response is padded (RFC 9000, section 8.2.2), which also raises the server's amplification limit.
             Frame::PathChallenge(data) => {
-                space.unreliable_frames = [&[frame::PATH_RESPONSE], data].concat();
+                space.unreliable_frames = [&[frame::PATH_RESPONSE], &data[..]].concat();
                 space.unreliable_frames.resize(MAX_DATAGRAM_LENGTH, 0);
             }
             Frame::HandshakeDone => self.discard_spaces_before(APPLICATION),
-            Frame::Datagram(_)
-            | Frame::Stream { .. }
-            | Frame::NewConnectionId { .. }
-            | Frame::Padding
-            | Frame::Other => {}
+            _ => {}
         }
     }
 
@@ -374,7 +382,7 @@ impl Client {
             }
             Ok(Some(KeyChange::OneRtt { keys, next })) => {
                 self.handshake = None;
-                self.spaces[HANDSHAKE].sent.pending_frames.push_back(encode_data_frame(frame::CRYPTO, 0, &reply));
+                self.spaces[HANDSHAKE].sent.pending_frames.push_back(encode_data_frame(CRYPTO, 0, &reply));
                 let space = &mut self.spaces[APPLICATION];
                 space.protection = Some(Protection::new(keys, Some(next)));
                 let settings = encode_data_frame(frame::STREAM, CLIENT_CONTROL_STREAM_ID, &encode_control_stream());

@@ -13,8 +13,10 @@ use rustls::{ClientConfig, DigitallySignedStruct, Error, SignatureScheme};
 use wtransport_proto::WEBTRANSPORT_ALPN;
 use wtransport_proto::session::SessionRequest;
 
-use super::frame::{CRYPTO, encode_data_frame, write_varints};
+use crate::frame::{encode_data_frame, write_varints};
 
+/// The type of a frame with TLS messages.
+pub const CRYPTO: u8 = 0x06;
 const SERVER_NAME: &str = "relay.invalid";
 /// The hello has a post-quantum key share, so it takes two frames of this length. They leave room for a retry token.
 const MAX_CRYPTO_LENGTH: usize = 1000;
@@ -33,7 +35,7 @@ const TRANSPORT_PARAMETERS: [(u64, u64); 9] = [
 /// The transport parameter `initial_source_connection_id`, which is empty.
 const EMPTY_CONNECTION_ID_PARAMETER: [u8; 2] = [0x0f, 0];
 
-static TLS_CONFIG: LazyLock<Arc<ClientConfig>> = LazyLock::new(|| {
+pub static TLS_CONFIG: LazyLock<Arc<ClientConfig>> = LazyLock::new(|| {
     let provider = CryptoProvider {
         cipher_suites: vec![cipher_suite::TLS13_AES_128_GCM_SHA256],
         kx_groups: vec![kx_group::X25519MLKEM768, kx_group::X25519],

@@ -5,12 +5,11 @@
 //! **verifies no certificate**. `journal/browser-carrier.md` compares it with Chromium.
 
 mod client;
-mod frame;
 mod handshake;
 mod protection;
 mod received_packets;
 mod sent_packets;
-#[cfg(test)]
-mod tests;
 
 pub use self::client::{Client, ClientState};
+#[cfg(test)]
+pub(crate) use self::handshake::{TLS_CONFIG, encode_request};

@@ -3,15 +3,12 @@
 use rustls::crypto::aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256;
 use rustls::quic::{Keys, PacketKey, PacketKeySet, Secrets, Version};
 
+use crate::frame::{KEY_PHASE_BIT, SAMPLE_LENGTH, SAMPLE_OFFSET, expand_number};
+
 /// The length of the packet numbers that the client sends.
 pub const NUMBER_LENGTH: usize = 2;
-pub const TAG_LENGTH: usize = 16;
 /// A shorter payload would leave header protection without its sample.
 pub const MIN_PAYLOAD_LENGTH: usize = SAMPLE_OFFSET - NUMBER_LENGTH;
-/// The sample starts this far after the start of the packet number.
-const SAMPLE_OFFSET: usize = 4;
-const SAMPLE_LENGTH: usize = 16;
-const KEY_PHASE_BIT: u8 = 0x04;
 
 /// Follows the server's key updates. The client starts none.
 struct KeyUpdates {
@@ -19,8 +16,7 @@ struct KeyUpdates {
     next_keys: PacketKeySet,
     /// The server's previous key, and the first packet number that used the current one.
     previous_key: Option<(Box<dyn PacketKey>, u64)>,
-    /// 0 or `KEY_PHASE_BIT`.
-    phase: u8,
+    count: u32,
 }
 
 /// The keys of one packet number space.
@@ -33,7 +29,7 @@ impl Protection {
     /// `secrets` derives the later generations of 1-RTT keys.
     pub fn new(keys: Keys, secrets: Option<Secrets>) -> Self {
         let create_updates = |mut secrets: Secrets| {
-            Box::new(KeyUpdates { next_keys: secrets.next_packet_keys(), secrets, previous_key: None, phase: 0 })
+            Box::new(KeyUpdates { next_keys: secrets.next_packet_keys(), secrets, previous_key: None, count: 0 })
         };
         Self { keys, updates: secrets.map(create_updates) }
     }
@@ -44,9 +40,17 @@ impl Protection {
         Self::new(suite.keys(connection_id, rustls::Side::Client, Version::V1), None)
     }
 
+    pub fn get_update_count(&self) -> u32 {
+        self.updates.as_ref().map_or(0, |updates| updates.count)
+    }
+
+    fn get_phase_bit(&self) -> u8 {
+        if self.get_update_count().is_multiple_of(2) { 0 } else { KEY_PHASE_BIT }
+    }
+
     /// Completes the packet whose header, up to its packet number, is `datagram[start..]`.
     pub fn seal_packet(&self, datagram: &mut Vec<u8>, start: usize, number: u64, payload: &[u8]) {
-        datagram[start] |= self.updates.as_ref().map_or(0, |updates| updates.phase) | (NUMBER_LENGTH as u8 - 1);
+        datagram[start] |= self.get_phase_bit() | (NUMBER_LENGTH as u8 - 1);
         datagram.extend((number as u16).to_be_bytes());
         let header_length = datagram.len() - start;
         datagram.extend(payload);
@@ -71,7 +75,8 @@ impl Protection {
         self.keys.remote.header.decrypt_in_place(sample.get(..SAMPLE_LENGTH)?, &mut prefix[0], number).ok()?;
         let (header, payload) = packet.split_at_mut(number_offset + 1 + usize::from(packet[0] & 3));
         let number = expand_number(&header[number_offset..], expected_number);
-        let Some(updates) = self.updates.as_mut().filter(|updates| updates.phase != header[0] & KEY_PHASE_BIT) else {
+        let has_other_phase = header[0] & KEY_PHASE_BIT != self.get_phase_bit();
+        let Some(updates) = self.updates.as_mut().filter(|_| has_other_phase) else {
             return Some((number, self.keys.remote.packet.decrypt_in_place(number, header, payload).ok()?));
         };
         if let Some((key, _)) = updates.previous_key.as_ref().filter(|(_, first_number)| number < *first_number) {
@@ -81,15 +86,7 @@ impl Protection {
         let keys = std::mem::replace(&mut updates.next_keys, updates.secrets.next_packet_keys());
         self.keys.local.packet = keys.local;
         updates.previous_key = Some((std::mem::replace(&mut self.keys.remote.packet, keys.remote), number));
-        updates.phase ^= KEY_PHASE_BIT;
+        updates.count += 1;
         Some((number, payload))
     }
-}
-
-/// Returns the packet number that ends in `truncated` and is closest to `expected_number`.
-fn expand_number(truncated: &[u8], expected_number: u64) -> u64 {
-    let window = 1 << (8 * truncated.len());
-    let suffix = truncated.iter().fold(0, |value, byte| value << 8 | u64::from(*byte));
-    let least_number = (expected_number + 1).saturating_sub(window / 2);
-    least_number + (suffix.wrapping_sub(least_number) & (window - 1))
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use blindrelay_proto::Instant;
 
-use super::frame::{ACK, ACK_DELAY_UNIT_US, write_varints};
+use crate::frame::{ACK, ACK_DELAY_UNIT_US, write_varints};
 
 /// The default `max_ack_delay`, which both peers use.
 pub const MAX_ACK_DELAY: Duration = Duration::from_millis(25);

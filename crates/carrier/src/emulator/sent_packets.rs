@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use blindrelay_proto::Instant;
 
-use super::frame::PING;
 use super::received_packets::{MAX_ACK_DELAY, TIMER_GRANULARITY};
 
+/// The type of a frame that only elicits an acknowledgement.
+pub const PING: u8 = 0x01;
 /// The probe timeout before the first sample: three times the assumed round trip of 100 ms.
 const INITIAL_PROBE_TIMEOUT: Duration = Duration::from_millis(300);
 /// A packet is lost once one with a number this much higher has been acknowledged.

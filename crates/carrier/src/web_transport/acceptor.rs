@@ -13,7 +13,7 @@ use blindrelay_proto::Instant;
 use blindrelay_transport::RateLimit;
 use quinn_proto::{Endpoint, Incoming, Transmit};
 
-use super::session::Phase;
+use super::handshake::Phase;
 use crate::admission::{ClientAddress, SessionTable};
 use crate::pacer::HandshakePacer;
 

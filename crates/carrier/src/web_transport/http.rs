@@ -12,6 +12,9 @@ use wtransport_proto::varint::VarInt;
 pub const NO_ERROR: u32 = 0x100;
 /// A connection carries one session, on the client's first stream. Each datagram starts with that stream's index.
 pub const SESSION_STREAM_INDEX: u8 = 0;
+pub const SESSION_STREAM_ID: u64 = 0;
+/// The server's first unidirectional stream.
+pub const SERVER_CONTROL_STREAM_ID: u64 = 3;
 
 /// Returns the content of the server's control stream.
 ///

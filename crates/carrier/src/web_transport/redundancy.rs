@@ -6,12 +6,13 @@
 use std::net::SocketAddr;
 use std::time::Instant;
 
+use blindrelay_proto::Outbox;
 use quinn_proto::{Connection, Transmit};
 
-/// An unproven address gets at most this multiple of the bytes that it has sent (RFC 9000, section 8).
-const AMPLIFICATION_FACTOR: u64 = 3;
+use crate::frame::{AMPLIFICATION_FACTOR, MIN_MTU};
+
 /// The least length of a client's first datagram, which the statistics of its connection leave out.
-const MIN_FIRST_LENGTH: u64 = 1200;
+const MIN_FIRST_LENGTH: u64 = MIN_MTU as u64;
 
 /// Keeps the copies within the amplification limit, since quinn-proto counts only the originals.
 #[derive(Default)]
@@ -21,14 +22,14 @@ pub struct HandshakeRedundancy {
 }
 
 impl HandshakeRedundancy {
-    /// Passes the pending packets of `connection` to `send_packet`, and then their copies.
+    /// Appends the pending packets of `connection` to `outbox`, and then their copies.
     /// `proven_address` is the client's address once the handshake has proven it.
     pub fn send_packets(
         &mut self,
         now: Instant,
         connection: &mut Connection,
         proven_address: Option<SocketAddr>,
-        send_packet: &mut impl FnMut(&Transmit, &[u8]),
+        outbox: &mut Outbox,
     ) {
         let poll_packet = || {
             let mut packet = Vec::new();
@@ -36,11 +37,11 @@ impl HandshakeRedundancy {
         };
         let packets: Vec<_> = std::iter::from_fn(poll_packet).collect();
         let stats = connection.stats();
-        let max_length = AMPLIFICATION_FACTOR * (MIN_FIRST_LENGTH + stats.udp_rx.bytes);
+        let max_length = AMPLIFICATION_FACTOR as u64 * (MIN_FIRST_LENGTH + stats.udp_rx.bytes);
         let mut send_within = |max_length, (transmit, packet): &(Transmit, Vec<u8>)| {
             if self.sent_length + transmit.size as u64 <= max_length {
                 self.sent_length += transmit.size as u64;
-                send_packet(transmit, &packet[..transmit.size]);
+                outbox.push(transmit.destination, &packet[..transmit.size]);
             }
         };
         // quinn-proto passes the limit by more than a packet only once the address is proven. A long chain needs that.

@@ -1,57 +1,72 @@
 //! The QUIC endpoint of one worker, and its sessions.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Entropy, Instant, Outbox, Transmit};
-use quinn_proto::{ConnectionHandle, DatagramEvent, Endpoint, Incoming};
+use quinn_proto::{ConnectionHandle, DatagramEvent, Endpoint, EndpointEvent, Incoming};
 use rustc_hash::FxHashMap;
 
 use super::acceptor::Acceptor;
 use super::clock::to_quic_time;
-use super::config::ServerConfig;
-use super::session::{Phase, Session};
+use super::config::{CONNECTION_ID_LENGTH, ServerConfig};
+use super::established::{Closing, Established, Resources};
+use super::handoff::RecordingConfig;
+use super::handshake::{Handshake, Phase};
 use crate::admission::SessionTable;
 use crate::session::{Event, SessionId};
 
-/// This many packets of QUIC's least MTU fit one message.
-const MAX_SEGMENT_COUNT: usize = 50;
+/// A connection ID that the server has issued.
+type LocalId = [u8; CONNECTION_ID_LENGTH];
+
+/// quinn-proto runs a connection until the session's first datagram, and [`Established`] from then on.
+#[expect(clippy::large_enum_variant, reason = "a packet of an open session must not need a further cache miss")]
+enum Session {
+    Handshake(Box<Handshake>),
+    Established(Established),
+    Closing(Closing),
+}
 
 struct Entry {
     session: Session,
     /// The session's key in `Server::timers`. It may be earlier than the session's timeout.
     timer: Option<Instant>,
-    /// Whether the session is in `Server::pending_ids`.
-    is_pending: bool,
+    /// The session's key in `Server::routes`.
+    local_id: Option<LocalId>,
 }
 
 /// Serves WebTransport on one UDP socket. It reads no clock and does no I/O.
 ///
-/// After any other call, and when [`poll_timeout`](Self::poll_timeout) is due, call [`advance`](Self::advance).
+/// When [`poll_timeout`](Self::poll_timeout) is due, which any other call may cause, call [`advance`](Self::advance).
 pub struct Server {
+    /// Keeps the connection IDs of every session, also of an established one.
     endpoint: Endpoint,
-    table: Arc<SessionTable>,
-    entries: FxHashMap<SessionId, Box<Entry>>,
+    recording_config: Arc<RecordingConfig>,
+    /// By the index of the endpoint's handle, which is the session's ID.
+    entries: Vec<Option<Entry>>,
+    /// The connection ID that each established session has used last. It spares those packets the endpoint's copy.
+    routes: FxHashMap<LocalId, SessionId>,
     timers: BTreeSet<(Instant, SessionId)>,
-    /// The sessions that may have events or packets.
-    pending_ids: VecDeque<SessionId>,
     acceptor: Acceptor,
-    send_buffer: Vec<u8>,
+    resources: Resources,
+    table: Arc<SessionTable>,
 }
 
 impl Server {
     /// Returns the server of the worker `worker_index`, which is the first byte of each connection ID that it issues.
     pub fn new(config: &ServerConfig, worker_index: u8, table: Arc<SessionTable>, entropy: &mut Entropy) -> Self {
+        let (endpoint, recording_config) = config.create_endpoint(worker_index, entropy);
         Self {
-            endpoint: config.create_endpoint(worker_index, entropy),
-            acceptor: Acceptor::new(table.clone()),
-            table,
-            entries: FxHashMap::default(),
+            endpoint,
+            recording_config,
+            entries: Vec::new(),
+            routes: FxHashMap::default(),
             timers: BTreeSet::new(),
-            pending_ids: VecDeque::new(),
-            send_buffer: Vec::new(),
+            acceptor: Acceptor::new(table.clone()),
+            resources: Resources::new(entropy.fork()),
+            table,
         }
     }
 
@@ -69,48 +84,57 @@ impl Server {
         outbox: &mut Outbox,
         handle_event: &mut impl FnMut(SessionId, Event<'_>),
     ) {
-        if matches!(packet, [0x80..=0xff, ..]) && !self.acceptor.admit_long_packet(now, source) {
-            return;
-        }
-        let mut buffer = Vec::new();
-        let response = match self.endpoint.handle(to_quic_time(now), source, None, None, (*packet).into(), &mut buffer)
-        {
-            Some(DatagramEvent::ConnectionEvent(ConnectionHandle(index), event)) => {
-                if let Some(session) = self.schedule_session(SessionId(index)) {
-                    session.connection.handle_event(event);
-                    session.handle_events(now, &mut |event| handle_event(SessionId(index), event));
-                }
-                None
-            }
-            Some(DatagramEvent::NewConnection(incoming)) => {
-                self.acceptor.handle_incoming(now, incoming, &mut self.endpoint, &mut buffer)
-            }
-            Some(DatagramEvent::Response(transmit)) => Some(transmit),
-            None => None,
+        let local_id = match packet {
+            [..0x80, rest @ ..] => rest.first_chunk().copied(),
+            _ if self.acceptor.admit_long_packet(now, source) => None,
+            _ => return,
         };
-        response.into_iter().for_each(|transmit| outbox.push(transmit.destination, &buffer[..transmit.size]));
+        let route = local_id.and_then(|local_id| self.routes.get(&local_id).copied());
+        let Some(id) = route.or_else(|| self.handle_unrouted_packet(now, (source, packet), outbox, handle_event))
+        else {
+            return;
+        };
+        // A long header belongs to the session's finished handshake.
+        let (Some(local_id), Some(entry)) = (local_id, &mut self.entries[id.0]) else { return };
+        match &mut entry.session {
+            Session::Established(session) => {
+                let handle_event = &mut |event: Event<'_>| handle_event(id, event);
+                let is_authentic =
+                    session.handle_packet(now, (source, packet), &mut self.resources, outbox, handle_event);
+                if is_authentic && route.is_none() {
+                    entry.local_id.replace(local_id).map(|last_id| self.routes.remove(&last_id));
+                    self.routes.insert(local_id, id);
+                }
+                self.update_timer(id);
+            }
+            Session::Closing(closing) => closing.handle_packet(source, outbox),
+            Session::Handshake(_) => unreachable!("quinn-proto has taken the packet"),
+        }
     }
 
-    /// Sends `datagrams` to the client of the session `id`. They are dropped if that session is not open.
-    pub fn send_datagrams(&mut self, now: Instant, id: SessionId, datagrams: Transmit<'_>, _outbox: &mut Outbox) {
-        if let Some(session) = self.schedule_session(id) {
-            datagrams.datagrams().for_each(|datagram| session.queue_datagram(now, datagram));
+    /// Appends packets with `datagrams` for the client of the session `id` to `outbox`, whatever their destination.
+    /// They are dropped unless that client has sent a datagram.
+    pub fn send_datagrams(&mut self, now: Instant, id: SessionId, datagrams: Transmit<'_>, outbox: &mut Outbox) {
+        if let Some(Some(Entry { session: Session::Established(session), .. })) = self.entries.get_mut(id.0) {
+            session.send_datagrams(now, datagrams, &mut self.resources, outbox);
+            self.update_timer(id);
         }
     }
 
     /// Closes the session `id`, and tells its client.
-    pub fn close_session(&mut self, now: Instant, id: SessionId, _outbox: &mut Outbox) {
-        if let Some(session) = self.schedule_session(id) {
-            session.close(now);
+    pub fn close_session(&mut self, now: Instant, id: SessionId, outbox: &mut Outbox) {
+        match self.entries.get_mut(id.0).and_then(Option::as_mut).map(|entry| &mut entry.session) {
+            Some(Session::Handshake(handshake)) => handshake.close(now),
+            Some(Session::Established(session)) => session.close(outbox),
+            Some(Session::Closing(_)) | None => return,
         }
+        self.schedule_session(id, Instant::ZERO);
     }
 
     /// Closes all sessions, including those in their handshake.
     pub fn close_all_sessions(&mut self, now: Instant, outbox: &mut Outbox) {
         self.acceptor.clear_queues(&mut self.endpoint);
-        for id in self.entries.keys().copied().collect::<Vec<_>>() {
-            self.close_session(now, id, outbox);
-        }
+        (0..self.entries.len()).for_each(|index| self.close_session(now, SessionId(index), outbox));
     }
 
     /// Runs the handshakes and the timers that are due, and appends the resulting packets to `outbox`.
@@ -118,28 +142,33 @@ impl Server {
         while let Some((incoming, phase)) = self.acceptor.take_request(now, &mut self.endpoint) {
             self.start_handshake(now, incoming, phase, outbox);
         }
-        let mut send_packets = |transmit: &quinn_proto::Transmit, contents: &[u8]| {
-            let packets = contents.chunks(transmit.segment_size.unwrap_or(transmit.size));
-            packets.for_each(|packet| outbox.push(transmit.destination, packet));
-        };
-        while let Some(&(_, id)) = self.timers.first().filter(|(time, _)| *time <= now) {
-            self.timers.pop_first();
-            self.entries.entry(id).and_modify(|entry| entry.timer = None);
-            if let Some(session) = self.schedule_session(id) {
-                session.handle_timeout(now);
-            }
-        }
-        while let Some(id) = self.pending_ids.pop_front() {
-            let Some(entry) = self.entries.get_mut(&id) else { continue };
-            entry.is_pending = false;
-            entry.session.handle_events(now, &mut |event| handle_event(id, event));
-            entry.session.send_packets(now, MAX_SEGMENT_COUNT, &mut self.send_buffer, &mut send_packets);
-            let connection = &mut entry.session.connection;
-            // A reply holds only new connection IDs, which can wait for the next packet.
-            while let Some(event) = connection.poll_endpoint_events() {
-                if let Some(reply) = self.endpoint.handle_event(ConnectionHandle(id.0), event) {
-                    connection.handle_event(reply);
+        // A session that is due again waits for the next call.
+        for (_, id) in Vec::from_iter(self.timers.extract_if(..=(now, SessionId(usize::MAX)), |_| true)) {
+            let entry = self.entries[id.0].as_mut().expect("a timer has its session");
+            entry.timer = None;
+            let has_ended = match &mut entry.session {
+                Session::Handshake(handshake) => {
+                    handshake.advance(now, outbox, &mut |event| handle_event(id, event));
+                    handshake.exchange_endpoint_events(id, &mut self.endpoint);
+                    handshake.connection.is_drained()
                 }
+                Session::Established(session) => {
+                    session.handle_timeout(now, &mut self.resources, outbox);
+                    if let Some(closing) = session.take_closing(now) {
+                        entry.session = Session::Closing(closing);
+                        handle_event(id, Event::Closed);
+                    }
+                    false
+                }
+                // The endpoint frees the session's connection IDs.
+                Session::Closing(_) => {
+                    self.endpoint.handle_event(ConnectionHandle(id.0), EndpointEvent::drained());
+                    true
+                }
+            };
+            if has_ended {
+                entry.local_id.map(|local_id| self.routes.remove(&local_id));
+                self.entries[id.0] = None;
             }
             self.update_timer(id);
         }
@@ -147,26 +176,53 @@ impl Server {
 
     /// Returns when [`advance`](Self::advance) must run next.
     pub fn poll_timeout(&self) -> Option<Instant> {
-        let pending_time = (!self.pending_ids.is_empty()).then_some(Instant::ZERO);
-        find_earliest([pending_time, self.timers.first().map(|(time, _)| *time), self.acceptor.poll_timeout()])
+        find_earliest([self.timers.first().map(|(time, _)| *time), self.acceptor.poll_timeout()])
     }
 
-    /// Returns the session `id`, and makes the next `advance` serve it.
-    fn schedule_session(&mut self, id: SessionId) -> Option<&mut Session> {
-        let entry = self.entries.get_mut(&id)?;
-        if !std::mem::replace(&mut entry.is_pending, true) {
-            self.pending_ids.push_back(id);
-        }
-        Some(&mut entry.session)
+    /// Lets quinn-proto process `packet`. Returns the ID of an established session if the packet is for that instead.
+    fn handle_unrouted_packet(
+        &mut self,
+        now: Instant,
+        (source, packet): (SocketAddr, &[u8]),
+        outbox: &mut Outbox,
+        handle_event: &mut impl FnMut(SessionId, Event<'_>),
+    ) -> Option<SessionId> {
+        let mut buffer = Vec::new();
+        let response = match self.endpoint.handle(to_quic_time(now), source, None, None, packet.into(), &mut buffer)? {
+            DatagramEvent::ConnectionEvent(ConnectionHandle(index), event) => {
+                let id = SessionId(index);
+                let Session::Handshake(handshake) = &mut self.entries.get_mut(index)?.as_mut()?.session else {
+                    return Some(id);
+                };
+                handshake.connection.handle_event(event);
+                handshake.handle_events(now, &mut |event| handle_event(id, event));
+                if handshake.is_complete() {
+                    self.establish_session(now, id, handle_event);
+                }
+                self.schedule_session(id, Instant::ZERO);
+                return None;
+            }
+            DatagramEvent::NewConnection(incoming) => {
+                self.acceptor.handle_incoming(now, incoming, &mut self.endpoint, &mut buffer)?
+            }
+            DatagramEvent::Response(transmit) => transmit,
+        };
+        outbox.push(response.destination, &buffer[..response.size]);
+        None
     }
 
     fn start_handshake(&mut self, now: Instant, incoming: Incoming, phase: Phase, outbox: &mut Outbox) {
         let mut buffer = Vec::new();
-        match self.endpoint.accept(incoming, to_quic_time(now), &mut buffer, None) {
+        let result = self.endpoint.accept(incoming, to_quic_time(now), &mut buffer, None);
+        let recorder = self.recording_config.take_recorder();
+        match result {
             Ok((ConnectionHandle(index), connection)) => {
-                let session = Session::new(now, connection, phase, self.table.clone());
-                self.entries.insert(SessionId(index), Box::new(Entry { session, timer: None, is_pending: false }));
-                self.schedule_session(SessionId(index));
+                let recorder = recorder.expect("a connection has a TLS session");
+                let handshake = Handshake::new(now, connection, recorder, phase, self.table.clone());
+                self.entries.resize_with(self.entries.len().max(index + 1), || None);
+                let session = Session::Handshake(Box::new(handshake));
+                self.entries[index] = Some(Entry { session, timer: None, local_id: None });
+                self.schedule_session(SessionId(index), Instant::ZERO);
             }
             Err(error) => {
                 self.table.count_event("handshake_failed");
@@ -175,20 +231,38 @@ impl Server {
         }
     }
 
-    /// Schedules the timeout of the session `id`, or removes the session if its connection has ended.
+    fn establish_session(&mut self, now: Instant, id: SessionId, handle_event: &mut impl FnMut(SessionId, Event<'_>)) {
+        let Some(Entry { session: Session::Handshake(mut handshake), timer, .. }) = self.entries[id.0].take() else {
+            unreachable!("the session {id:?} is in its handshake");
+        };
+        timer.map(|time| self.timers.remove(&(time, id)));
+        handshake.exchange_endpoint_events(id, &mut self.endpoint);
+        let session = handshake.into_established(now, &mut self.resources).map_or_else(
+            || {
+                self.table.count_event("quic_handoff_failed");
+                handle_event(id, Event::Closed);
+                Session::Closing(Closing::new(now, None))
+            },
+            Session::Established,
+        );
+        self.entries[id.0] = Some(Entry { session, timer: None, local_id: None });
+    }
+
     fn update_timer(&mut self, id: SessionId) {
-        let Some(entry) = self.entries.get_mut(&id) else { return };
-        let is_drained = entry.session.connection.is_drained();
-        let timeout = if is_drained { None } else { entry.session.poll_timeout() };
-        // Every packet postpones some timeout, so a timer is moved only when it would be late.
-        if is_drained || timeout.is_some_and(|timeout| entry.timer.is_none_or(|time| timeout < time)) {
-            if let Some(time) = std::mem::replace(&mut entry.timer, timeout) {
-                self.timers.remove(&(time, id));
-            }
-            self.timers.extend(timeout.map(|time| (time, id)));
-        }
-        if is_drained {
-            self.entries.remove(&id);
+        let timeout = self.entries[id.0].as_mut().and_then(|entry| match &mut entry.session {
+            Session::Handshake(handshake) => handshake.poll_timeout(),
+            Session::Established(session) => Some(session.poll_timeout()),
+            Session::Closing(closing) => Some(closing.deadline),
+        });
+        timeout.into_iter().for_each(|timeout| self.schedule_session(id, timeout));
+    }
+
+    /// Makes `advance` serve the session `id` by `time`. Every packet postpones some timeout, so a timer is moved only
+    /// when it would be late.
+    fn schedule_session(&mut self, id: SessionId, time: Instant) {
+        if let Some(entry) = self.entries[id.0].as_mut().filter(|entry| entry.timer.is_none_or(|timer| time < timer)) {
+            entry.timer.replace(time).map(|timer| self.timers.remove(&(timer, id)));
+            self.timers.insert((time, id));
         }
     }
 }

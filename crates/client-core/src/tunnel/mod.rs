@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use blindrelay_proto::gateway_message::{PADDING_DATAGRAM, append_datagram, split_message};
+use blindrelay_proto::gateway_message::{append_datagram, split_message};
 use blindrelay_proto::manifest_fetch::{create_probe, is_response};
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::timeouts::MAX_ROUND_TRIP;
@@ -391,11 +391,6 @@ impl TunnelRouter {
             let tunnel = if carrier == Carrier::Udp { None } else { route.get_slot(carrier).record_send(now) };
             if tunnel.is_none() || carrier != Carrier::WebSocket {
                 route.pending_datagram.extend(transmit.datagrams().last().unwrap_or_default());
-            }
-            if let Some(tunnel) =
-                tunnel.filter(|_| carrier == Carrier::WebTransport && route.web_transport.take_padding(now))
-            {
-                self.actions.push_back(TunnelAction::Send { tunnel, message: PADDING_DATAGRAM.to_vec() });
             }
             tunnel
         });

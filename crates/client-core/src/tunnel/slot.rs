@@ -14,10 +14,6 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(8);
 /// The wait after a failure starts at this and doubles.
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(250);
-/// A tunnel that is silent for this long may have a new address, and gets padding at this interval.
-const PADDING_INTERVAL: Duration = Duration::from_millis(100);
-/// The most padding datagrams in one silence.
-const MAX_PADDING_COUNT: u32 = 8;
 
 #[derive(Clone, Copy)]
 enum State {
@@ -32,13 +28,11 @@ pub struct Slot {
     failure_count: u32,
     /// Selects among the node's gateways, and advances with each failure.
     gateway_index: usize,
-    /// The padding datagrams since the last message.
-    padding_count: u32,
 }
 
 impl Slot {
     pub fn new() -> Self {
-        Self { state: State::Closed { since: Instant::ZERO }, failure_count: 0, gateway_index: 0, padding_count: 0 }
+        Self { state: State::Closed { since: Instant::ZERO }, failure_count: 0, gateway_index: 0 }
     }
 
     pub fn id(&self) -> Option<TunnelId> {
@@ -91,19 +85,10 @@ impl Slot {
         Some(*id)
     }
 
-    /// Returns whether a send at `now` must be accompanied by a padding datagram.
-    pub fn take_padding(&mut self, now: Instant) -> bool {
-        let State::Open { unanswered_since: Some(time), .. } = self.state else { return false };
-        let is_due =
-            self.padding_count < MAX_PADDING_COUNT && now >= time + PADDING_INTERVAL * (self.padding_count + 1);
-        self.padding_count += u32::from(is_due);
-        is_due
-    }
-
     pub fn record_message(&mut self) {
         if let State::Open { unanswered_since, .. } = &mut self.state {
             *unanswered_since = None;
-            (self.failure_count, self.padding_count) = (0, 0);
+            self.failure_count = 0;
         }
     }
 

@@ -1,19 +1,20 @@
-//! One client's QUIC connection, from its handshake to its close.
+//! One client's QUIC connection in quinn-proto, from its first packet to the first datagram of its session.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindrelay_proto::Instant;
-use blindrelay_proto::gateway_message::PADDING_DATAGRAM;
 use blindrelay_proto::time::find_earliest;
-use quinn_proto::{Connection, Dir, Event as QuicEvent, ReadError, SendDatagramError, Side, StreamId, Transmit};
+use blindrelay_proto::{Instant, Outbox};
+use quinn_proto::{Connection, ConnectionHandle, Dir, Endpoint, Event as QuicEvent, ReadError, Side, StreamId};
 
 use super::clock::{from_quic_time, to_quic_time};
+use super::established::{Established, Resources};
+use super::handoff::Recorder;
 use super::http::{NO_ERROR, SESSION_STREAM_INDEX, encode_control_stream, encode_response};
 use super::redundancy::HandshakeRedundancy;
 use crate::admission::{Carrier, Permit, SessionTable};
-use crate::session::{Event, HANDSHAKE_TIMEOUT, IDLE_TIMEOUT};
+use crate::session::{Event, HANDSHAKE_TIMEOUT, IDLE_TIMEOUT, SessionId};
 
 /// The server pings at this interval from the end of the QUIC handshake to the client's first datagram. The
 /// acknowledgements show both peers their losses without a probe timeout, which doubles. Probes alone can even stall:
@@ -40,30 +41,40 @@ impl Phase {
     }
 }
 
-pub struct Session {
+pub struct Handshake {
     pub connection: Connection,
+    recorder: Recorder,
     phase: Phase,
     /// The handshake proves the address that it started from. A later one may be unproven.
     first_address: SocketAddr,
     /// The end of the handshake's timeout, and later of the idle timeout.
     deadline: Instant,
     has_control_stream: bool,
-    /// `None` once a datagram has shown that the client's handshakes are complete.
-    redundancy: Option<HandshakeRedundancy>,
+    /// Whether a datagram has shown that the client's handshakes are complete.
+    has_datagram: bool,
+    redundancy: HandshakeRedundancy,
     ping_time: Instant,
     table: Arc<SessionTable>,
 }
 
-impl Session {
-    pub fn new(now: Instant, connection: Connection, phase: Phase, table: Arc<SessionTable>) -> Self {
+impl Handshake {
+    pub fn new(
+        now: Instant,
+        connection: Connection,
+        recorder: Recorder,
+        phase: Phase,
+        table: Arc<SessionTable>,
+    ) -> Self {
         let (first_address, deadline) = (connection.remote_address(), now + HANDSHAKE_TIMEOUT);
         Self {
             connection,
+            recorder,
             phase,
             first_address,
             deadline,
             has_control_stream: false,
-            redundancy: Some(HandshakeRedundancy::default()),
+            has_datagram: false,
+            redundancy: HandshakeRedundancy::default(),
             ping_time: now,
             table,
         }
@@ -96,42 +107,41 @@ impl Session {
         }
     }
 
-    pub fn queue_datagram(&mut self, now: Instant, payload: &[u8]) {
-        let Phase::Open(_) = self.phase else { return };
-        self.deadline = now + IDLE_TIMEOUT;
-        match self.connection.datagrams().send([&[SESSION_STREAM_INDEX], payload].concat().into(), false) {
-            Ok(()) => {}
-            // These are the link's probes for a greater datagram length.
-            Err(SendDatagramError::TooLarge) => self.table.count_event("datagram_exceeds_mtu"),
-            Err(_) => self.table.count_event("client_queue_full"),
+    /// Returns whether the session is ready for [`into_established`](Self::into_established).
+    pub fn is_complete(&self) -> bool {
+        self.has_datagram && matches!(self.phase, Phase::Open(_)) && !self.connection.is_closed()
+    }
+
+    /// Takes the connection from quinn-proto. `None` means that the library has not behaved as [`Recorder`] expects.
+    pub fn into_established(self, now: Instant, resources: &mut Resources) -> Option<Established> {
+        let Phase::Open(permit) = self.phase else { return None };
+        let addresses = [self.first_address, self.connection.remote_address()];
+        Some(Established::new(now, self.recorder.take_handoff(self.connection)?, addresses, permit, resources))
+    }
+
+    /// Runs the timers that are due, and appends all pending packets to `outbox`.
+    pub fn advance(&mut self, now: Instant, outbox: &mut Outbox, handle_event: &mut impl FnMut(Event<'_>)) {
+        self.handle_timeout(now);
+        self.handle_events(now, handle_event);
+        let proven_address = matches!(self.phase, Phase::Admitted(_) | Phase::Open(_)).then_some(self.first_address);
+        self.redundancy.send_packets(to_quic_time(now), &mut self.connection, proven_address, outbox);
+    }
+
+    /// Lets `endpoint` issue and retire the connection IDs of this session, which is `id`. New ones wait for the next packet.
+    pub fn exchange_endpoint_events(&mut self, id: SessionId, endpoint: &mut Endpoint) {
+        while let Some(event) = self.connection.poll_endpoint_events() {
+            if let Some(reply) = endpoint.handle_event(ConnectionHandle(id.0), event) {
+                self.connection.handle_event(reply);
+            }
         }
     }
 
-    /// Passes all pending packets to `send_packets`, at most `max_segment_count` in a call. `buffer` is empty storage.
-    pub fn send_packets(
-        &mut self,
-        now: Instant,
-        max_segment_count: usize,
-        buffer: &mut Vec<u8>,
-        send_packets: &mut impl FnMut(&Transmit, &[u8]),
-    ) {
-        if let Some(redundancy) = &mut self.redundancy {
-            let proven_address =
-                matches!(self.phase, Phase::Admitted(_) | Phase::Open(_)).then_some(self.first_address);
-            return redundancy.send_packets(to_quic_time(now), &mut self.connection, proven_address, send_packets);
-        }
-        while let Some(transmit) = self.connection.poll_transmit(to_quic_time(now), max_segment_count, buffer) {
-            send_packets(&transmit, &buffer[..transmit.size]);
-            buffer.clear();
-        }
-    }
-
-    /// Returns when [`handle_timeout`](Self::handle_timeout) is due.
+    /// Returns when [`advance`](Self::advance) is due.
     pub fn poll_timeout(&mut self) -> Option<Instant> {
         find_earliest([self.connection.poll_timeout().map(from_quic_time), self.get_deadline(), self.get_ping_time()])
     }
 
-    pub fn handle_timeout(&mut self, now: Instant) {
+    fn handle_timeout(&mut self, now: Instant) {
         if self.get_ping_time().is_some_and(|time| time <= now) {
             self.ping_time = now + PING_INTERVAL;
             self.connection.ping();
@@ -162,7 +172,7 @@ impl Session {
     fn get_ping_time(&self) -> Option<Instant> {
         let is_connected =
             matches!(self.phase, Phase::Admitted(_) | Phase::Open(_)) && !self.connection.is_handshaking();
-        (self.redundancy.is_some() && is_connected).then_some(self.ping_time)
+        is_connected.then_some(self.ping_time)
     }
 
     fn get_deadline(&self) -> Option<Instant> {
@@ -200,8 +210,8 @@ impl Session {
         while let Some(datagram) = self.connection.datagrams().recv() {
             match (&self.phase, &*datagram) {
                 (Phase::Open(permit), [SESSION_STREAM_INDEX, payload @ ..]) => {
-                    self.redundancy = None;
-                    if payload != PADDING_DATAGRAM && permit.check_datagram(now, payload) {
+                    self.has_datagram = true;
+                    if permit.check_datagram(now, payload) {
                         handle_event(Event::Datagram(payload));
                     }
                 }

@@ -1,0 +1,172 @@
+//! The client's packets.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use blindrelay_proto::{Entropy, Instant, Outbox};
+
+use super::error::ErrorCode;
+use super::{Established, Resources};
+use crate::frame::{AMPLIFICATION_FACTOR, Frame, MIN_MTU, PATH_CHALLENGE, PATH_RESPONSE, read_frame};
+use crate::session::Event;
+use crate::web_transport::config::CONNECTION_ID_LENGTH;
+use crate::web_transport::http::{SESSION_STREAM_ID, SESSION_STREAM_INDEX};
+
+/// An acknowledgement waits this long for a datagram to accompany. It is below QUIC's default `max_ack_delay` of 25 ms
+/// by the lateness of a busy thread's timers.
+const ACK_DELAY: Duration = Duration::from_millis(20);
+/// Packets of this total length are acknowledged at once, since a browser's congestion window may be only twice as long.
+const MAX_UNACKNOWLEDGED_LENGTH: usize = 1200;
+/// The most reliable frames that wait for an acknowledgement, in bytes.
+const MAX_RELIABLE_LENGTH: usize = 512;
+
+/// What the frames of one packet ask for.
+#[derive(Default)]
+struct PacketSummary {
+    is_ack_eliciting: bool,
+    is_urgent: bool,
+    /// Whether a frame shows that the client uses this path, and does not merely probe it.
+    is_non_probing: bool,
+    /// The PATH_RESPONSE frames for its challenges.
+    responses: Vec<u8>,
+}
+
+impl Established {
+    /// Processes a `packet` with a short header, which it overwrites. Returns whether it was new and authentic.
+    pub fn handle_packet(
+        &mut self,
+        now: Instant,
+        (source, packet): (SocketAddr, &mut [u8]),
+        resources: &mut Resources,
+        outbox: &mut Outbox,
+        handle_event: &mut impl FnMut(Event<'_>),
+    ) -> bool {
+        let result = if self.prepare_keys(outbox) {
+            self.read_packet(now, (source, packet), resources, outbox, handle_event)
+        } else {
+            Ok(false)
+        };
+        result.unwrap_or_else(|error| {
+            self.close_with_error(error, outbox);
+            false
+        })
+    }
+
+    fn read_packet(
+        &mut self,
+        now: Instant,
+        (source, packet): (SocketAddr, &mut [u8]),
+        Resources { entropy, payload, .. }: &mut Resources,
+        outbox: &mut Outbox,
+        handle_event: &mut impl FnMut(Event<'_>),
+    ) -> Result<bool, ErrorCode> {
+        let expected_number = self.window.next_number();
+        let number = self.protection.open_packet(packet, 1 + CONNECTION_ID_LENGTH, expected_number, payload)?;
+        let Some(number) = number.filter(|number| self.window.insert_number(*number)) else {
+            self.permit.table().count_event(if number.is_some() {
+                "quic_duplicate_packet"
+            } else {
+                "quic_invalid_packet"
+            });
+            return Ok(false);
+        };
+        let (mut summary, mut frames) = (PacketSummary::default(), &payload[..]);
+        while !frames.is_empty() && !self.is_closed {
+            let frame = read_frame(&mut frames).ok_or(ErrorCode::FrameEncoding)?;
+            summary.is_ack_eliciting |= !matches!(frame, Frame::Padding | Frame::Ack(_));
+            summary.is_non_probing |= !frame.is_probing();
+            match frame {
+                Frame::Datagram([SESSION_STREAM_INDEX, datagram @ ..]) => {
+                    if self.permit.check_datagram(now, datagram) {
+                        handle_event(Event::Datagram(datagram));
+                    }
+                }
+                _ => self.handle_frame(now, frame, &mut summary, entropy, outbox)?,
+            }
+        }
+        if self.is_closed {
+            return Ok(true);
+        }
+        if number >= expected_number {
+            self.last_received = now;
+            if summary.is_non_probing && source != self.path.address() {
+                self.change_address(now, source, entropy, outbox)?;
+            }
+        }
+        if summary.responses.is_empty() {
+            self.path.add_credit(now, source, packet.len());
+        } else {
+            // The response uses the credit of its challenge. Unpadded, it is at most a connection ID longer than that.
+            let is_padded = self.path.has_proven(source) || AMPLIFICATION_FACTOR * packet.len() >= MIN_MTU;
+            self.write_packet(source, &[&summary.responses], if is_padded { MIN_MTU } else { 0 }, outbox);
+        }
+        if summary.is_ack_eliciting {
+            self.unacknowledged_length += packet.len();
+            let is_urgent = summary.is_urgent
+                || number != expected_number
+                || self.unacknowledged_length >= MAX_UNACKNOWLEDGED_LENGTH;
+            let deadline = if is_urgent { now } else { now + ACK_DELAY };
+            self.ack_deadline = Some(self.ack_deadline.unwrap_or(deadline).min(deadline));
+        }
+        self.release_held_datagrams(outbox);
+        if self.reliable.frames.len() <= MAX_RELIABLE_LENGTH { Ok(true) } else { Err(ErrorCode::ConnectionIdLimit) }
+    }
+
+    fn handle_frame(
+        &mut self,
+        now: Instant,
+        frame: Frame<'_>,
+        summary: &mut PacketSummary,
+        entropy: &mut Entropy,
+        outbox: &mut Outbox,
+    ) -> Result<(), ErrorCode> {
+        match frame {
+            Frame::Ack(ack) => {
+                self.protection.record_acknowledgement(ack.largest_number)?;
+                let is_acknowledged = |number| ack.iterate_ranges().any(|range| range.contains(number));
+                if self.reliable.packet_numbers.iter().any(is_acknowledged) {
+                    self.reliable = Default::default();
+                }
+            }
+            Frame::Datagram(_) => self.permit.table().count_event("datagram_without_session"),
+            // The client's streams carry nothing that the server needs, but for the end of the session.
+            Frame::Stream { id: SESSION_STREAM_ID, is_final: true } => self.close(outbox),
+            Frame::NewConnectionId(frame) => {
+                let previous_length = self.reliable.frames.len();
+                self.peer_ids.handle_offer(frame, &mut self.reliable.frames)?;
+                if self.reliable.frames.len() > previous_length {
+                    self.reliable.restart(now);
+                }
+            }
+            Frame::PathChallenge(data) if summary.responses.len() < MAX_RELIABLE_LENGTH => {
+                summary.responses.extend([PATH_RESPONSE].iter().chain(&data));
+            }
+            Frame::PathResponse(data) => self.path.handle_response(now, data, entropy),
+            Frame::ImmediateAck => summary.is_urgent = true,
+            Frame::Close => self.is_closed = true,
+            Frame::HandshakeDone | Frame::NewToken => return Err(ErrorCode::ProtocolViolation),
+            Frame::Padding | Frame::Crypto { .. } | Frame::Stream { .. } | Frame::PathChallenge(_) | Frame::Other => {}
+        }
+        Ok(())
+    }
+
+    fn change_address(
+        &mut self,
+        now: Instant,
+        address: SocketAddr,
+        entropy: &mut Entropy,
+        outbox: &mut Outbox,
+    ) -> Result<(), ErrorCode> {
+        // If an observer has forwarded the packet from its own address, the client's reply to this moves the session back.
+        if self.path.is_proven() {
+            let data = entropy.generate_array::<8>();
+            self.write_packet(self.path.address(), &[&[PATH_CHALLENGE], &data], MIN_MTU, outbox);
+        }
+        self.path.change_address(now, address, entropy);
+        self.peer_ids.switch_id(&mut self.reliable.frames)?;
+        if !self.reliable.frames.is_empty() {
+            self.reliable.restart(now);
+        }
+        Ok(())
+    }
+}
