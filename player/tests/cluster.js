@@ -1,4 +1,4 @@
-// A real cluster on loopback with a gateway beside each relay, a publisher that ffmpeg feeds, and the player's site.
+// A real cluster on loopback with a gateway for each relay, a publisher that ffmpeg feeds, and the player's site.
 
 import { execFile, spawn } from "node:child_process";
 import { X509Certificate } from "node:crypto";
@@ -95,6 +95,8 @@ export class Cluster {
   siteRequests = [];
   /** Code that the site appends to the script of the player's worker. */
   workerSuffix = "";
+  /** Whether each relay has a gateway process, or serves browsers itself. */
+  hasGateways = true;
   /** @type {Process[]} */
   #processes = [];
   /** @type {{ close(): unknown }[]} */
@@ -151,9 +153,15 @@ export class Cluster {
    * @param {Relay} relay
    */
   async startRelay(relay, relayFlags = "") {
-    const addresses = `--node 127.0.0.1:${relay.port} --listen 127.0.0.1:${relay.gatewayPort} --metrics 127.0.0.1:0`;
+    const address = `127.0.0.1:${relay.gatewayPort}`;
+    if (!this.hasGateways) {
+      relayFlags += ` --https-listen ${address} --certificate ../fullchain.pem --certificate-key ../privkey.pem`;
+    }
     relay.process ??= await this.#startDaemon(`-C ${relay.directory} relay ${relayFlags}`);
-    relay.gateway ??= await this.#startDaemon(`gateway ${addresses}`);
+    if (this.hasGateways) {
+      const addresses = `--node 127.0.0.1:${relay.port} --listen ${address} --metrics 127.0.0.1:0`;
+      relay.gateway ??= await this.#startDaemon(`gateway ${addresses}`);
+    }
   }
 
   /** @param {string} [input] */

@@ -25,11 +25,13 @@ export class ImpairedPath {
   #queueEnds = { uplink: 0, downlink: 0 };
 
   /**
-   * Starts `cluster` behind this path. WebSocket would bypass it, so nothing listens on its advertised port.
+   * Starts `cluster` behind this path, with relays that serve browsers themselves. WebSocket would bypass the path, so
+   * nothing listens on its advertised port.
    * @param {Cluster} cluster
    * @param {number} relayCount
    */
   startCluster(cluster, relayCount) {
+    cluster.hasGateways = false;
     return cluster.start(relayCount, (port, scheme) =>
       scheme === "https" ? this.#startProxy(port) : cluster.reservePort(),
     );
