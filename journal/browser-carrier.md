@@ -43,7 +43,7 @@ includes the link's feedback, behind an idle relay's short batches. With batches
 
 The kernel gives a session to a random worker, but a call's parties must meet at one. With sessions that served only their own
 worker, 14 of 40 seeds of `scenarios/browsers.toml` violated P5. `TunnelSwitch` passes such datagrams between workers, and starts a viewer's
-link at the worker of its session. So far only the simulator uses it. `bench` runs a gateway inside each relay's process.
+link at the worker of its session.
 
 ## A change of address
 
@@ -57,8 +57,7 @@ loss, a viewer's pings took about 350 ms to pay for the next. Seeds that violate
 | The server drops datagrams while it is blocked, since I suspected the late burst | 56 of 300 |
 | **The client pads a silent tunnel** | 2 of 120 |
 
-This remains a known issue. One more of those 120 seeds failed a debug assertion in quinn-proto's `pto_time_and_space`;
-a release build runs all of them without a panic.
+The [dedicated sender](quic-sender.md) then removed the cause, and the padding with it.
 
 ## Safari's settings
 
