@@ -54,12 +54,15 @@ pub struct RosterConfig {
     pub trust: Trust,
     /// The most subscribers that the node records.
     pub max_entry_count: usize,
+    /// Whether the key has never served, so that no claim can have been lost with an earlier process. A daemon cannot
+    /// know that, because its disk may have been erased.
+    pub is_first_start: bool,
 }
 
 impl RosterConfig {
     /// Returns the settings with the default limit, [`MAX_ENTRY_COUNT`].
     pub fn new(identity: Identity, trust: Trust) -> Self {
-        Self { identity, trust, max_entry_count: MAX_ENTRY_COUNT }
+        Self { identity, trust, max_entry_count: MAX_ENTRY_COUNT, is_first_start: false }
     }
 }
 
@@ -129,15 +132,20 @@ impl RosterNode {
     ///
     /// `entropy` supplies the boot ID, so a simulator must not give two instances the same seed.
     pub fn new(config: RosterConfig, stored: Records, now: Now, mut entropy: Entropy) -> Result<Self, MembershipError> {
-        let RosterConfig { identity, trust, max_entry_count } = config;
+        let RosterConfig { identity, trust, max_entry_count, is_first_start } = config;
         let signing_key = identity.public().signing;
         let peers = NodeLinks::new(trust, identity.clone(), Principal::Node(signing_key), true);
         let assignment = peers.membership().find_assignment(&signing_key)?;
         let limits = Limits { max_entry_count, history: HISTORY_LIMITS };
+        let endpoint = Endpoint::new(EndpointConfig { identity: Some(identity), ..Default::default() }, entropy.fork());
+        let mut replica = Replica::new(BootId(entropy.generate_array()), assignment, stored, limits);
+        if is_first_start {
+            replica.record_first_start();
+        }
         Ok(Self {
-            endpoint: Endpoint::new(EndpointConfig { identity: Some(identity), ..Default::default() }, entropy.fork()),
+            endpoint,
             signing_key,
-            replica: Replica::new(BootId(entropy.generate_array()), assignment, stored, limits),
+            replica,
             manifest_fetcher: ManifestFetcher::new(peers.trust().clone(), entropy.fork()),
             entropy,
             stored_manifest: peers.trust().manifest_id(),

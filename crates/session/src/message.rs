@@ -134,6 +134,8 @@ pub enum Message {
     KeyStream(DistributorId, KeyStreamMessage),
     /// A publisher's first message to a key distributor. The link then carries only sealed offers and reports.
     OfferHello(Bytes),
+    /// Undoes `FollowKeys`, for a viewer that now has its keys from a key stream. The leaf's eviction would end its media.
+    UnfollowKeys,
 }
 
 /// What a viewer and its relay exchange about a key stream. Its `Announce`, `Reply` and `KeySlice` need no such envelope.

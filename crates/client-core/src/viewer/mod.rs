@@ -74,6 +74,8 @@ pub struct ViewerNode {
     deferred_header: Option<(Instant, Box<Delegated<StreamHeader>>)>,
     /// The newest authentic bundle that a link has delivered, or empty.
     newest_bundle: Bytes,
+    /// Whether the embedded distributor had admitted the viewer when it last sent its signals.
+    has_key_cursor: bool,
     reorder_buffer: ReorderBuffer,
     renditions: RenditionTracker,
     keyframe_requests: KeyframeRequests,
@@ -111,6 +113,7 @@ impl ViewerNode {
             ended_incarnation: None,
             deferred_header: None,
             newest_bundle: Bytes::new(),
+            has_key_cursor: false,
             reorder_buffer: ReorderBuffer::default(),
             renditions: RenditionTracker::default(),
             keyframe_requests: KeyframeRequests::default(),
@@ -409,6 +412,12 @@ impl ViewerNode {
     }
 
     fn send_signals(&mut self, now: Now) {
+        let had_key_cursor = std::mem::replace(&mut self.has_key_cursor, self.receiver.key_cursor().is_some());
+        if had_key_cursor && !self.has_key_cursor && self.receiver.get_distributor().is_some() {
+            for link in self.connection.selector.active_links() {
+                self.connection.endpoint.send(link, &Message::UnfollowKeys);
+            }
+        }
         let awaits_admission = self.receiver.get_newest_key().map(|key| key.incarnation)
             != self.receiver.get_incarnation().map(|incarnation| incarnation.number)
             || self.receiver.lacks_answer();

@@ -476,7 +476,7 @@ impl BroadcastReceiver {
         }
     }
 
-    /// Reports the missing frames, queues the leave signal, which evicts this viewer's leaf, and erases the keys.
+    /// Reports the missing frames, queues the leave signal, which ends this viewer's session, and erases the keys.
     pub fn leave(&mut self, now: Now) {
         self.report_gaps(GapCounter::take_exit_gap);
         if let Some(subscription) = &mut self.adopted {

@@ -23,7 +23,7 @@ use crate::frame::{OutgoingFrame, SealError};
 use crate::sealer::FrameSealer;
 use crate::wrap::SecretKey;
 
-/// The interval between rotations of the frame key while viewers leave or are removed.
+/// The interval between rotations of the frame key while leaves are evicted.
 const MIN_ROTATION_INTERVAL: Duration = Duration::from_millis(400);
 /// The same while hellos are queued. Each rotation adds a key to every grant, and grants then fill the uplink.
 const QUEUED_ROTATION_INTERVAL: Duration = Duration::from_secs(1);

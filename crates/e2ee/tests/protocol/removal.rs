@@ -123,17 +123,53 @@ fn fourth_device_replaces_the_oldest_which_stays_out_even_if_it_misses_the_notic
 }
 
 #[test]
-fn leave_signal_and_expiry_evict_the_leaf() {
-    let mut broadcast = Broadcast::with_viewers(2);
-    let ticket = broadcast.issue_ticket(2, |ticket| ticket.expiry = UnixTime(103));
-    let expiring = broadcast.add_device(&ticket);
-    broadcast.run(2000);
+fn expiry_evicts_the_leaves_of_present_and_departed_viewers() {
+    let mut broadcast = Broadcast::with_viewers(1);
+    let [departed, present] = [1, 2].map(|subscriber| {
+        let ticket = broadcast.issue_ticket(subscriber, |ticket| ticket.expiry = UnixTime(103));
+        broadcast.add_device(&ticket)
+    });
+    broadcast.run(1000);
     let now = broadcast.now();
-    broadcast.viewers[0].receiver.leave(now);
-    broadcast.run(3000);
-    assert_eq!(broadcast.viewers[expiring].refusal, Some(Refusal::Expired));
-    assert!(broadcast.measure_lockout_ms(&[0, expiring], 103_000) <= MAX_LOCKOUT_MS);
+    broadcast.viewers[departed].receiver.leave(now);
+    broadcast.run(5000);
+    assert_eq!(broadcast.viewers[present].refusal, Some(Refusal::Expired));
+    assert!(broadcast.measure_lockout_ms(&[departed, present], 103_000) <= MAX_LOCKOUT_MS);
     assert_eq!(broadcast.sender.get_stats().session_count, 1);
+}
+
+#[test]
+fn leave_rotates_nothing_until_a_removal_a_revocation_or_ten_minutes() {
+    let actions: [fn(&mut Broadcast); 3] = [
+        |broadcast| broadcast.remove(0),
+        |broadcast| broadcast.revoke_credential(broadcast.organization.administrator.identity.public().signing),
+        |broadcast| broadcast.wall_offset_s = 600,
+    ];
+    for action in actions {
+        let mut broadcast = Broadcast::with_viewers(1);
+        let now = broadcast.now();
+        broadcast.viewers[0].receiver.leave(now);
+        broadcast.run(4000);
+        assert_eq!((broadcast.updates.len(), broadcast.sender.get_stats().session_count), (1, 0));
+        let action_ms = broadcast.time_ms;
+        action(&mut broadcast);
+        broadcast.run(5000);
+        assert!(broadcast.measure_lockout_ms(&[0], action_ms) <= MAX_LOCKOUT_MS);
+    }
+}
+
+#[test]
+fn departed_leaves_are_evicted_in_batches_and_locked_out() {
+    let mut broadcast = Broadcast::with_viewers(66);
+    let (now, update_count) = (broadcast.now(), broadcast.updates.len());
+    broadcast.viewers[..63].iter_mut().for_each(|viewer| viewer.receiver.leave(now));
+    broadcast.run(1000);
+    assert_eq!(broadcast.updates.len(), update_count);
+    let (now, leave_ms) = (broadcast.now(), broadcast.time_ms);
+    broadcast.viewers[63].receiver.leave(now);
+    broadcast.run(4000);
+    assert!(broadcast.measure_lockout_ms(&Vec::from_iter(0..64), leave_ms) <= MAX_LOCKOUT_MS);
+    broadcast.assert_gapless(65);
 }
 
 #[test]

@@ -55,7 +55,12 @@ impl Audience {
 
     pub fn remove_viewer(&mut self, link: LinkId) {
         self.viewer_ids.remove(&link);
-        if let Some(Some(cursor)) = self.viewers.remove(&link) {
+        self.remove_cursor(link);
+        self.viewers.remove(&link);
+    }
+
+    pub fn remove_cursor(&mut self, link: LinkId) {
+        if let Some(cursor) = self.viewers.get_mut(&link).and_then(Option::take) {
             self.leaves.remove(&(cursor.leaf, link));
         }
     }

@@ -120,7 +120,7 @@ impl Cluster {
     pub fn start_node(&mut self, slot: usize) {
         let (machine, organization) = (&mut self.machines[slot], &mut self.organization);
         let (identity, trust) = (organization.nodes[slot].clone(), organization.create_trust());
-        let config = RosterConfig { identity, trust, max_entry_count: self.max_entry_count };
+        let config = RosterConfig { max_entry_count: self.max_entry_count, ..RosterConfig::new(identity, trust) };
         let node = RosterNode::new(config, machine.disk.load(), self.now, organization.entropy.fork()).unwrap();
         (machine.node, machine.fsync_end) = (Some(impair_node(node, self.link, &mut organization.entropy)), None);
     }

@@ -60,8 +60,8 @@ pub struct Shared {
     pub pool: Arc<MediaPool>,
     /// One for each stream.
     pub signature_caches: BTreeMap<u32, Arc<SharedSignatureCache>>,
-    /// The secrets of killed viewers, for their next instance.
-    pub viewer_keys: BTreeMap<u32, ViewerKeys>,
+    /// The secrets and the newest accepted position of each killed viewer, for its next instance.
+    pub killed_viewers: BTreeMap<u32, (ViewerKeys, Option<(u32, u32)>)>,
     /// The viewers whose removal the administrator must request.
     pub removal_queue: Vec<u32>,
     /// Handshakes, with the stream of their publisher or the index of their distributor.

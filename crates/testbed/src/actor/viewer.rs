@@ -59,13 +59,15 @@ impl Viewer {
         let context = &shared.context;
         let plan = &context.plan.viewers[index as usize];
         let stream = plan.stream;
-        let sink = Sink::new(&context.plan, Member::Viewer(index), context.get_run_time(now));
+        let mut sink = Sink::new(&context.plan, Member::Viewer(index), context.get_run_time(now));
         let node = host.node_mut();
         node.set_tap(sink.recorder.create_tap());
         if plan.has_signature_cache {
             node.receiver_mut().set_signature_cache(shared.signature_caches.entry(stream).or_default().clone());
         }
-        let keys = shared.viewer_keys.remove(&index).unwrap_or_else(|| ViewerKeys::new(stream, index.into()));
+        let (keys, position) =
+            shared.killed_viewers.remove(&index).unwrap_or_else(|| (ViewerKeys::new(stream, index.into()), None));
+        sink.recorder.set_earlier_position(position);
         node.receiver_mut().set_key_log(keys.create_log());
         let phase = Phase::Watching(plan.departure.map(|(time, departure)| (context.origin + time, departure)));
         Self { host, sink, index, phase, state: ViewerState::Connecting, keys }
@@ -155,12 +157,13 @@ impl Client for Viewer {
         }
         shared.add_counters("viewer", &counters);
         self.sink.recorder.record_competing_flows(&mut shared.recorder, self.host.get_competing_stats());
+        let position = self.sink.recorder.get_newest_position();
         self.sink.finish(shared, shared.context.get_run_time(now), exit);
         self.keys.record_secrets(&mut shared.recorder);
         if self.phase == Phase::Removed {
             self.keys.record_removal(&mut shared.recorder);
         } else if exit == Exit::Killed {
-            shared.viewer_keys.insert(self.index, self.keys);
+            shared.killed_viewers.insert(self.index, (self.keys, position));
         }
     }
 }
@@ -192,7 +195,8 @@ impl Client for RejoiningViewer {
         while let Some(event) = node.poll_event() {
             self.attempt.is_admitted |= matches!(event, ViewerEvent::Frame(_));
         }
-        self.attempt.is_admitted |= node.receiver_mut().key_cursor().is_some();
+        let receiver = node.receiver_mut();
+        self.attempt.is_admitted |= receiver.key_cursor().is_some() || receiver.get_distributor().is_some();
         if now.instant < self.deadline && !node.is_finished() { Activity::Running } else { Activity::Stopped }
     }
 

@@ -271,7 +271,8 @@ impl Worker {
         let (member, deployment) = (Member::Roster(index), &self.context.deployment);
         let address = self.get_bind_address(member);
         let socket = Socket::bind(address).with_context(|| format!("cannot listen on {address}"))?;
-        let node = RosterConfig::new(deployment.derive_identity(member), deployment.trust.clone());
+        let mut node = RosterConfig::new(deployment.derive_identity(member), deployment.trust.clone());
+        node.is_first_start = self.config.instance == 0;
         let config =
             roster_server::ServerConfig { node, database_path: self.config.directory.join(ROSTER_DATABASE_NAME) };
         let handle = ServerHandle::default();

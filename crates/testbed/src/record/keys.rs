@@ -290,6 +290,7 @@ impl SenderRecorder {
         let (output, keys) = (&mut *lock(&self.log.output), &mut recorder.record.keys);
         output.keys.nonce_runs.drain(..).for_each(|run| keys.add_run(run));
         keys.secrets.append(&mut output.keys.secrets);
+        keys.frame_secrets.append(&mut output.keys.frame_secrets);
         if let Some(stream) = self.info.stream.filter(|_| output.instance != SenderInstance::default()) {
             let mut instance = std::mem::take(&mut output.instance);
             instance.key_updates.iter_mut().for_each(|(time, _)| *time = now);

@@ -141,6 +141,8 @@ pub struct ReceiverRecorder {
     max_age: Duration,
     /// The instance and sequence of the newest accepted frame.
     newest: Option<(u32, u32)>,
+    /// `newest` of the viewer's killed instances.
+    earlier_newest: Option<(u32, u32)>,
     /// The newest accepted frame before [`close`](Self::close).
     last_frame: Option<LastFrame>,
     /// The newest decodable picture among those, or the frame that ended a join without video.
@@ -176,6 +178,7 @@ impl ReceiverRecorder {
             is_joined: false,
             max_age: info.role.get_freshness_window().mul_f64(1.0 + DRIFT_TOLERANCE),
             newest: None,
+            earlier_newest: None,
             last_frame: None,
             last_picture: None,
             windows: Default::default(),
@@ -204,6 +207,16 @@ impl ReceiverRecorder {
     /// Replaces the receiver's exemptions. Call it before the first period that differs begins.
     pub fn set_exemptions(&mut self, exemptions: Arc<ClientExemptions>) {
         self.ledger.exemptions = exemptions;
+    }
+
+    /// Returns the instance and sequence of the newest frame that any instance of the receiver has accepted.
+    pub fn get_newest_position(&self) -> Option<(u32, u32)> {
+        self.newest.max(self.earlier_newest)
+    }
+
+    /// Requires every frame to be newer than `position`, which an earlier instance has accepted.
+    pub fn set_earlier_position(&mut self, position: Option<(u32, u32)>) {
+        self.earlier_newest = position;
     }
 
     /// Returns whether the receiver has accepted its first keyframe (any frame, if its path carries no video).
@@ -328,6 +341,10 @@ impl ReceiverRecorder {
         if window.insert(stamp.index) {
             report(Check::DuplicateAccepted, &|| format!("frame {} again", stamp.index));
             return None;
+        }
+        if position <= self.earlier_newest {
+            let newest = self.earlier_newest;
+            report(Check::DuplicateAccepted, &|| format!("{position:?} after {newest:?} in an earlier instance"));
         }
         if position <= self.newest || stamp.index < expected_index {
             let newest = self.newest;

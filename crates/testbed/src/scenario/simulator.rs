@@ -22,6 +22,8 @@ pub struct Simulator {
     pub is_kill_power_loss: bool,
     /// Hostile relays.
     pub control_faults: Vec<ControlFaultPeriod>,
+    /// Second instances of key distributors.
+    pub duplicates: Vec<DuplicatePeriod>,
     /// Whether the run fails unless every client plays 5 s before its end.
     pub requires_recovery: bool,
     /// The one link that connects a zone's relays and clients to everything else.
@@ -65,6 +67,20 @@ pub struct ControlFaultPeriod {
     pub replay_percent: f64,
 }
 
+/// A period in which two instances of a key distributor run. The new one takes the listed address, and the old one goes
+/// on at another, with its sessions and links, until it is killed at the end.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DuplicatePeriod {
+    /// The index of the distributor.
+    #[serde(deserialize_with = "deserialize_integer")]
+    pub distributor: u32,
+    /// When the period starts.
+    pub at_s: f64,
+    /// Its length.
+    pub duration_s: f64,
+}
+
 /// What a hostile relay does to the control messages and key updates that it sends.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct ControlFault {
@@ -90,13 +106,18 @@ impl ControlFaultPeriod {
 }
 
 impl Simulator {
-    pub(super) fn validate(&self, relay_count: u32) -> Result<(), String> {
+    pub(super) fn validate(&self, relay_count: u32, distributor_count: u32) -> Result<(), String> {
         check_range("max_drift_ppm", self.max_drift_ppm, 0.0, 500_000.0)?;
         check_range("relay_slowdown", self.relay_slowdown, 0.0, 1000.0)?;
         if let Some(link) = &self.zone_link {
             check_range("zone_link.bandwidth_kbps", link.bandwidth_kbps, 1.0, f64::MAX)?;
             check_range("zone_link.datagrams_per_s", link.datagrams_per_s, 1.0, f64::MAX)?;
             check_range("zone_link.queue_ms", link.queue_ms, 0.0, MAX_DURATION_S)?;
+        }
+        for period in &self.duplicates {
+            check_range("distributor", period.distributor, 0.0, f64::from(distributor_count) - 1.0)?;
+            check_range("at_s", period.at_s, 0.0, MAX_DURATION_S)?;
+            check_range("duration_s", period.duration_s, 0.0, MAX_DURATION_S)?;
         }
         for fault in &self.control_faults {
             check_range("relay", fault.relay, 0.0, f64::from(relay_count - 1))?;

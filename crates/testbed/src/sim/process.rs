@@ -167,7 +167,8 @@ impl Roster {
         mut entropy: Entropy,
     ) -> Self {
         let (member, deployment) = (Member::Roster(index), &context.deployment);
-        let config = RosterConfig::new(deployment.derive_identity(member), deployment.trust.clone());
+        let mut config = RosterConfig::new(deployment.derive_identity(member), deployment.trust.clone());
+        config.is_first_start = instance == 0;
         let node =
             RosterNode::new(config, disk.borrow_mut().load(), context.get_local_now(member, now), entropy.fork())
                 .expect("the deployment's manifest lists the node");

@@ -209,9 +209,17 @@ impl Builder {
                  alter_percent = {alter_percent}, replay_percent = {replay_percent} }},"
             );
         }
+        let mut duplicates = String::new();
+        if self.distributor_count > 0 && self.generator.random_bool(0.3) {
+            let (at_s, duration_s) = (self.draw_seconds(FAULT_START_RANGE), self.draw_duration());
+            self.last_end_s = self.last_end_s.max(at_s + duration_s);
+            let index = self.generator.random_range(0..self.distributor_count);
+            duplicates =
+                format!("duplicates = [{{ distributor = {index}, at_s = {at_s}, duration_s = {duration_s} }}]\n");
+        }
         format!(
             "[simulator]\nmax_drift_ppm = {}\nmax_wall_step_s = {}\nis_kill_power_loss = {}\n\
-             requires_recovery = true\ncontrol_faults = [{control_faults}]\n",
+             requires_recovery = true\ncontrol_faults = [{control_faults}]\n{duplicates}",
             self.choose(&[0, 100, 500]),
             self.choose(&[0, 3600, 30 * 86_400]),
             self.choose(&[false, true, true]),

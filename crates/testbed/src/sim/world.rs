@@ -58,6 +58,8 @@ pub(super) struct World<'a> {
     members: BTreeMap<Member, (ProcessId, u32)>,
     /// The colluding viewers of each relay process.
     colluders: BTreeMap<ProcessId, Vec<ProcessId>>,
+    /// The older instance of each started entry of `simulator.duplicates`, if one was running.
+    duplicates: BTreeMap<usize, Option<ProcessId>>,
     disks: Vec<Rc<RefCell<MemoryStorage>>>,
     disk_copies: BTreeMap<Duration, Vec<MemoryStorage>>,
     traffic: Traffic,
@@ -129,6 +131,7 @@ impl<'a> World<'a> {
             timers: BinaryHeap::new(),
             members: BTreeMap::new(),
             colluders: BTreeMap::new(),
+            duplicates: BTreeMap::new(),
             disks: (0..cluster.roster_count).map(|_| Rc::new(RefCell::new(disk.clone()))).collect(),
             disk_copies: BTreeMap::new(),
             traffic: Traffic::default(),
@@ -160,6 +163,7 @@ impl<'a> World<'a> {
             if self.now.instant >= next_tick {
                 next_tick += TICK;
                 self.observe_relays();
+                self.update_duplicates();
             }
             if second_publisher_start.take_if(|time| *time <= self.now.instant).is_some() {
                 self.start_member(Member::Publisher(0));
@@ -394,6 +398,33 @@ impl<'a> World<'a> {
             if has_exited {
                 self.kill_member(member);
                 self.fault_scheduler.handle_exit(time, member);
+            }
+        }
+    }
+
+    /// Starts and ends the periods of `simulator.duplicates`. A distributor that is down or paused gets no duplicate.
+    fn update_duplicates(&mut self) {
+        let context = self.context.clone();
+        let time_s = context.get_elapsed(self.now).as_secs_f64();
+        for (index, period) in context.plan.scenario.simulator.duplicates.iter().enumerate() {
+            let member = Member::Distributor(period.distributor);
+            match self.duplicates.get(&index) {
+                None if time_s >= period.at_s => {
+                    let is_running =
+                        |id: &ProcessId| self.slots[*id].as_ref().is_some_and(|it| it.paused_input.is_none());
+                    let original = self.find_process(member).filter(is_running);
+                    self.duplicates.insert(index, original);
+                    if let Some(id) = original {
+                        self.wire.bind_socket((id, 0), member, None);
+                        self.start_member(member);
+                    }
+                }
+                Some(&Some(id)) if time_s >= period.at_s + period.duration_s => {
+                    if let Some(slot) = self.slots[id].take() {
+                        slot.process.finish(self.now, &mut self.wire.record);
+                    }
+                }
+                _ => {}
             }
         }
     }

@@ -2,6 +2,7 @@
 
 mod calls;
 mod congestion;
+mod distributors;
 mod failover;
 mod load;
 mod narrow_links;

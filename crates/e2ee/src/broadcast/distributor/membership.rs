@@ -44,6 +44,8 @@ impl Distributor {
             for leaf in collect_leaves(sessions) {
                 self.evict(now.instant, leaf, Some(Refusal::Removed));
             }
+            let departed_leaves = self.departures.take_revoked(subscriber, serial);
+            self.evict_leaves(departed_leaves);
         }
     }
 
@@ -58,6 +60,8 @@ impl Distributor {
         for leaf in collect_leaves(sessions) {
             self.evict(now.instant, leaf, Some(Refusal::IssuerRevoked));
         }
+        let departed_leaves = self.departures.take_issued(|issuer| self.revoked_issuers.contains(issuer));
+        self.evict_leaves(departed_leaves);
     }
 
     pub(super) fn get_revoked_serial(&self, subscriber: &SubscriberId) -> Serial {
@@ -66,7 +70,7 @@ impl Distributor {
 
     pub(super) fn handle_session_signal(
         &mut self,
-        now: Instant,
+        Now { instant: now, wall }: Now,
         route: Route,
         leaf: u32,
         sealed: &[u8],
@@ -76,7 +80,8 @@ impl Distributor {
             ViewerMessage::Challenge { nonce } => nonce,
             ViewerMessage::Leave => {
                 session.has_left = true;
-                self.evict(now, leaf, None);
+                self.departures.insert(wall, leaf, &session.ticket);
+                self.end_session(now, leaf);
                 return Ok(());
             }
             ViewerMessage::Pong { nonce } => {
@@ -176,7 +181,7 @@ impl Distributor {
         self.probe_other_devices(now, ticket);
     }
 
-    /// Ends the sessions whose ticket has expired or whose probe has timed out.
+    /// Ends the sessions whose ticket has expired or whose probe has timed out, and evicts the departures that are due.
     pub(super) fn expire_sessions(&mut self, now: Now) {
         while let Some(leaf) = self.sessions.find_expired(now.wall) {
             self.evict(now.instant, leaf, Some(Refusal::Expired));
@@ -184,19 +189,32 @@ impl Distributor {
         while let Some(round) = self.probe_rounds.pop_front_if(|round| round.deadline <= now.instant) {
             self.enforce_device_limit(now.instant, round);
         }
+        let departed_leaves = self.departures.take_due(now.wall, self.sessions.get_confirmed_count());
+        self.evict_leaves(departed_leaves);
     }
 
-    /// Ends the session `leaf`, and tells the viewer the `reason` if there is one.
-    ///
-    /// Every eviction freezes, so a later removal of a viewer that has left needs no record of its session (P3).
+    /// Ends the session `leaf` and evicts its leaf. Tells the viewer the `reason` if there is one.
     pub(super) fn evict(&mut self, now: Instant, leaf: u32, reason: Option<Refusal>) {
         if let Some(reason) = reason {
             self.output.counters.increment(reason);
             self.send_message(now, leaf, &PublisherMessage::Evicted(reason));
         }
-        if let Some(session) = self.sessions.remove(leaf) {
-            self.record_ended_session(now, &session);
-            self.release_answered_handshakes(session.ticket.subscriber);
+        if self.end_session(now, leaf) {
+            self.evict_leaves([leaf]);
+        }
+    }
+
+    /// Erases the session `leaf`, whose key stays in the tree. Returns whether there was one.
+    fn end_session(&mut self, now: Instant, leaf: u32) -> bool {
+        let Some(session) = self.sessions.remove(leaf) else { return false };
+        self.record_ended_session(now, &session);
+        self.release_answered_handshakes(session.ticket.subscriber);
+        true
+    }
+
+    /// Every eviction freezes, so a later removal of its viewer needs no record of the leaf (P3).
+    fn evict_leaves(&mut self, leaves: impl IntoIterator<Item = u32>) {
+        for leaf in leaves {
             self.tree.remove(leaf);
             self.has_eviction = true;
         }

@@ -4,6 +4,7 @@
 //! for each grant.
 
 mod admission;
+mod departures;
 mod earlier_runs;
 mod handshake;
 mod hello_table;
@@ -25,6 +26,7 @@ use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 pub use self::admission::Admission;
+use self::departures::Departures;
 use self::earlier_runs::EarlierRuns;
 use self::handshake::{FinishedHandshake, HelloId};
 pub use self::handshake::{HandshakeJob, HandshakeResult};
@@ -85,6 +87,7 @@ pub struct Distributor {
     view_time: Option<Instant>,
     tree: KeyTree,
     sessions: SessionTable,
+    departures: Departures,
     hellos: HelloTable,
     /// They wait for a fresh roster view, and for room on the uplink and in the next key update.
     finished_handshakes: VecDeque<(HelloId, Box<FinishedHandshake>)>,
@@ -122,6 +125,7 @@ impl Distributor {
             view_time: None,
             tree: KeyTree::new(),
             sessions: SessionTable::default(),
+            departures: Departures::default(),
             hellos: HelloTable::default(),
             finished_handshakes: VecDeque::new(),
             earlier_runs: EarlierRuns::default(),
@@ -193,7 +197,7 @@ impl Distributor {
                 Err(SignalError::UnknownIncarnation)
             }
             ViewerSignal::Hello { .. } => self.handle_hello(now, route, signal),
-            ViewerSignal::Session { leaf, sealed } => self.handle_session_signal(now.instant, route, leaf, sealed),
+            ViewerSignal::Session { leaf, sealed } => self.handle_session_signal(now, route, leaf, sealed),
         });
         if let Err(error) = result {
             self.output.counters.increment(error);

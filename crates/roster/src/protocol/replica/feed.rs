@@ -151,6 +151,11 @@ impl Feeds {
         Self { boot, limits, channels: BTreeMap::new(), created_count: 0, lost_feed_time: None }
     }
 
+    /// Records that no earlier instance has had a feed.
+    pub fn record_first_start(&mut self) {
+        self.lost_feed_time = Some(Instant::ZERO);
+    }
+
     /// Reports revoked serials of `channel` that rose.
     pub fn push_revocations(&mut self, channel: &StreamId, revocations: &[Revocation]) {
         if let Some(feeds) = self.channels.get_mut(channel) {

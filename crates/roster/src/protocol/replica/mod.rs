@@ -228,6 +228,10 @@ impl<T> Replica<T> {
         Some(self.feeds.read_page(now, &self.table, channel, request, max_count))
     }
 
+    pub fn record_first_start(&mut self) {
+        self.feeds.record_first_start();
+    }
+
     pub fn discard_idle_feeds(&mut self, now: Instant) {
         self.feeds.discard_idle_feeds(now);
     }

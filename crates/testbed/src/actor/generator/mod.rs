@@ -101,7 +101,7 @@ impl Generator {
             entropy,
             pool: Arc::new(MediaPool::new(plan.scenario.seed)),
             signature_caches: Default::default(),
-            viewer_keys: Default::default(),
+            killed_viewers: Default::default(),
             removal_queue: Vec::new(),
             jobs: Default::default(),
             has_unsaved_seals: false,
