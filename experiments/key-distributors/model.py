@@ -245,6 +245,7 @@ class Simulation:
         self.longest_lockout_ms = 0
         self.roster_nodes = [RosterNode(self.draw_clock_rate()) for _ in range(ROSTER_NODE_COUNT)]
         self.delivery_probability = self.generator.choice([0.5, 0.8, 1.0])
+        self.are_claims_lost = False
 
     def has_rule(self, rule: Rule) -> bool:
         return rule is not self.omitted_rule
@@ -376,7 +377,7 @@ class Simulation:
         """Returns the nodes that have confirmed all claims of `distributor`."""
         confirming_nodes = []
         for node in self.roster_nodes:
-            if not self.draw_delivery():
+            if self.are_claims_lost or not self.draw_delivery():
                 continue
             feed = node.feeds.setdefault(distributor.watcher, Feed())
             feed.probed_at_ms = self.now_ms
@@ -611,7 +612,9 @@ class Simulation:
         for run_index in range(2):
             self.viewers.pop(subscriber, None)
             self.now_ms += 2
+            self.are_claims_lost = run_index == 0 and self.generator.random() < 0.2
             self.join_viewer(subscriber)
+            self.are_claims_lost = False
             self.receive_frame(self.viewers[subscriber], self.frames[-1])
             for inject_fault in (self.restore_distributor, self.restart_roster_node):
                 if run_index == 0 and self.generator.random() < 0.5:
