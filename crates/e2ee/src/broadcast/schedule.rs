@@ -224,11 +224,6 @@ impl KeySchedule {
         self.list_epochs(now, None).first().map_or(0, |epoch| epoch.generation())
     }
 
-    /// Records that a viewer was admitted that may refuse every keyframe so far.
-    pub fn defer_keyframe_request(&mut self) {
-        self.is_keyframe_awaited = true;
-    }
-
     /// Records an admission at `now`, and returns whether it should ask the media source for a keyframe.
     pub fn record_admission(&mut self, now: Instant, may_refuse_keyframe: bool) -> bool {
         let is_due = self.poll_keyframe_request(now);

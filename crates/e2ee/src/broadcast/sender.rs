@@ -235,11 +235,6 @@ impl BroadcastSender {
         self.schedule.sealer.finish_partial_bundle(Some(&self.identity), Some(heartbeat), pending_frames)
     }
 
-    /// Raises [`SenderEvent::KeyframeRequested`] as soon as the rate of keyframes allows, unless one is sealed first.
-    pub fn request_keyframe(&mut self) {
-        self.schedule.defer_keyframe_request();
-    }
-
     /// Returns the next event.
     pub fn poll_event(&mut self) -> Option<SenderEvent> {
         self.event.take()
