@@ -13,7 +13,10 @@ use blindrelay_proto::timeouts::VIEW_LEASE;
 use clap::Args;
 use serde::Serialize;
 use serde_json::json;
+use url::Url;
 
+use super::site_check::{SiteState, check_site};
+use super::subscriber::parse_player_url;
 use super::subscriber::rollback::{count_lost_removals, describe_rollback};
 use super::subscriber::store::{SubscriberStore, create_unknown_channel_error, find_channel_names, get_list_path};
 use crate::context::{AdminOptions, AdminSession, Context};
@@ -33,6 +36,9 @@ pub struct StatusOptions {
     /// Exit with 3 unless the channel is live
     #[arg(long, requires = "channel")]
     require_live: bool,
+    /// Also check the manifest beside the web page at this URL; repeat it for each page
+    #[arg(long = "site", value_name = "URL", value_parser = parse_player_url)]
+    sites: Vec<Url>,
     #[command(flatten)]
     admin: AdminOptions,
 }
@@ -112,6 +118,15 @@ pub async fn show_status(context: &Context, options: StatusOptions) -> Result<()
     if !gateways.is_empty() {
         text += &format!("\n\n{}", format_gateways(&gateways));
     }
+    let mut sites = Vec::new();
+    for url in &options.sites {
+        sites.push(check_site(url, &newest_trust, options.admin.timeout).await?);
+    }
+    if !sites.is_empty() {
+        let rows = sites.iter().map(|site| [site.url.clone(), site.state.to_string()]);
+        text += &format!("\n\n{}", format_table(["SITE", "STATE"], rows));
+    }
+    let failed_site = sites.iter().find(|site| site.state != SiteState::Current);
     if let Some(ChannelReport { name, state, viewer_count, subscriber_count }) = &channel {
         text +=
             &format!("\n\nChannel {name} is {}: {}", state.describe(), format_count(*viewer_count as usize, "viewer"));
@@ -123,13 +138,17 @@ pub async fn show_status(context: &Context, options: StatusOptions) -> Result<()
     let rollback = if has_roster_majority(&status) { find_rollback(&session).await } else { Ok(None) };
     let has_expired = admin.get_newest_trust().manifest().is_some_and(|manifest| is_expired(manifest.expiry));
     let failed_gateway_count = gateways.iter().filter(|gateway| gateway.state != GatewayState::Serving).count();
-    let is_healthy = unhealthy_count + failed_gateway_count == 0 && matches!(rollback, Ok(None)) && !has_expired;
+    let is_healthy = unhealthy_count + failed_gateway_count == 0
+        && matches!(rollback, Ok(None))
+        && !has_expired
+        && failed_site.is_none();
     let describe_gateway = |GatewayReport { url, node_address, state, .. }: &GatewayReport| json!({ "url": url, "node": node_address, "state": <&str>::from(state) });
     let value = json!({
         "healthy": is_healthy,
         "manifest_version": id.version,
         "nodes": nodes,
         "gateways": Vec::from_iter(gateways.iter().map(describe_gateway)),
+        "sites": sites,
         "channel": channel,
     });
     context.output.print_result(value, text)?;
@@ -161,6 +180,15 @@ pub async fn show_status(context: &Context, options: StatusOptions) -> Result<()
             Unavailable,
             "{failed_gateway_count} of {} gateway URLs are not serving; browsers and clients without UDP need them",
             gateways.len()
+        ));
+    }
+    if let Some(site) = failed_site {
+        return Err(failure!(
+            Unavailable,
+            "{} is {}: {}",
+            site.url,
+            site.state,
+            site.cause.as_deref().unwrap_or_default()
         ));
     }
     if let Some(channel) = channel.filter(|channel| options.require_live && channel.state != ChannelState::Live) {

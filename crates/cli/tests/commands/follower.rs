@@ -1,11 +1,11 @@
-//! `manifest follow`.
+//! `manifest follow` and `status --site`.
 
 use std::net::Ipv4Addr;
 use std::os::unix::fs::PermissionsExt;
 
 use serde_json::{Value, json};
 
-use crate::support::{Cluster, Node, Workspace, wait_until};
+use crate::support::{Cluster, Node, Port, Process, Workspace, is_tool_missing, wait_until};
 
 #[test]
 fn site_and_targets_follow_a_pushed_manifest() {
@@ -34,4 +34,37 @@ fn site_and_targets_follow_a_pushed_manifest() {
     host.write_file("player/manifest", Cluster::create(1, 1).read_file("manifest"));
     let (exit_code, process) = host.run_to_exit("manifest follow --site player");
     assert!(exit_code == 2 && process.get_stderr().contains("another organization"), "{}", process.get_stderr());
+}
+
+#[test]
+fn status_fails_for_a_site_that_lacks_the_clusters_relays() {
+    if is_tool_missing("python3") {
+        return;
+    }
+    let (mut cluster, site, port) = (Cluster::start(2, 1), Workspace::new(), Port::reserve());
+    let get_state = |cluster: &Cluster| {
+        let (exit_code, process) =
+            cluster.run_to_exit(&format!("status --json --site http://127.0.0.1:{}/", port.number));
+        let status: Value = serde_json::from_str(&process.get_stdout_text()).unwrap();
+        let state = status["sites"][0]["state"].as_str().unwrap().to_owned();
+        assert_eq!(
+            (exit_code, &status["healthy"]),
+            if state == "current" { (0, &json!(true)) } else { (3, &json!(false)) }
+        );
+        state
+    };
+    assert_eq!(get_state(&cluster), "unreachable");
+    site.write_file("manifest", Cluster::create(1, 1).read_file("manifest"));
+    let arguments = format!("-m http.server --bind 127.0.0.1 {}", port.number);
+    let server = Process::spawn(&mut site.create_command("python3", &arguments));
+    wait_until(|| get_state(&cluster) == "invalid", || server.get_stderr());
+
+    site.write_file("manifest", cluster.read_file("manifest"));
+    for (relay_count, expected_state) in [(2, "current"), (1, "outdated")] {
+        cluster.relays.truncate(relay_count);
+        cluster.write_hosts();
+        cluster.run_command("manifest sign hosts.txt");
+        cluster.run_command("manifest push");
+        assert_eq!(get_state(&cluster), expected_state);
+    }
 }
