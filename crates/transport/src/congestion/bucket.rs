@@ -128,6 +128,8 @@ pub struct BucketFit {
     /// The length of the latest long burst that the reports cover, unless half of it has passed. Otherwise 0.
     unproven_length: f64,
     has_policer: bool,
+    /// What passed at the last decrease, if that was an overflow with fast trains. Otherwise `MAX_RATE`.
+    policed_rate: f64,
 }
 
 impl BucketFit {
@@ -149,6 +151,7 @@ impl BucketFit {
             previous_train_rate: MAX_RATE,
             unproven_length: 0.0,
             has_policer: false,
+            policed_rate: MAX_RATE,
         }
     }
 
@@ -277,6 +280,11 @@ impl BucketFit {
         self.has_policer = true;
     }
 
+    /// Returns the rate without its growth since the last bottleneck, which a policer's bucket may have allowed.
+    pub fn get_confirmed_rate(&self) -> f64 {
+        if self.has_no_limit() { self.rate } else { self.rate.min(self.bottleneck_rate).min(self.policed_rate) }
+    }
+
     pub fn has_policer(&self) -> bool {
         self.has_policer
     }
@@ -349,6 +357,8 @@ impl BucketFit {
         if change != Change::None {
             self.decrease_time = sample.now;
             self.bottleneck_rate = self.rate;
+            let is_policed = input.passed_share.is_some() && sample.train_rate > previous_rate * MAX_MEASURED_RATIO;
+            self.policed_rate = if is_policed { sample.delivery_rate } else { MAX_RATE };
             self.unproven_length = 0.0;
             self.is_slow = false;
         }

@@ -224,6 +224,11 @@ impl Controller {
         self.policy.pacing_rate * self.media_share
     }
 
+    /// Like [`get_media_rate`](Self::get_media_rate), for at most the rate of the last bottleneck.
+    pub fn get_confirmed_media_rate(&self) -> f64 {
+        self.bucket.get_confirmed_rate() * self.media_share
+    }
+
     /// Returns the media bytes per second of the layer that the link may send.
     pub fn get_source_rate(&self) -> f64 {
         self.layers.get_source_rate()

@@ -51,6 +51,8 @@ pub struct MediaStatus {
     pub policy: SendPolicy,
     /// The media bytes per second that fit the pacing rate.
     pub media_rate: f64,
+    /// The same for at most the rate of the last bottleneck, which a probe exceeds.
+    pub confirmed_rate: f64,
     /// Whether the pacing rate is near a bottleneck that the link has met, rather than a lower bound.
     pub is_rate_measured: bool,
     /// The least time between two batches.
@@ -148,6 +150,7 @@ impl Link {
         MediaStatus {
             policy: *self.controller.policy(),
             media_rate: self.controller.get_media_rate(),
+            confirmed_rate: self.controller.get_confirmed_media_rate(),
             is_rate_measured: self.controller.is_rate_measured(),
             send_interval: self.media.get_interval(),
             shape: self.get_batch_shape(),

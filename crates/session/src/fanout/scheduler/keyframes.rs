@@ -53,7 +53,12 @@ impl FeedScheduler {
         }
         let keyframe_length = cache.get_keyframe_length(LayerSet::with_rendition(cache.get_lowest_rendition()));
         let unsent_length = cache.get_length(self.next_index..cache.get_end_index(), LayerSet::WITHOUT_VIDEO);
-        let duration_s = (keyframe_length + unsent_length + status.queued_length) as f64 / status.media_rate;
+        let length = (keyframe_length + unsent_length + status.queued_length) as f64;
+        // Only the first still may risk a rate that a probe is testing, because the audio would be late at every one.
+        let duration_s = match self.is_picture_missing {
+            true => length / status.media_rate,
+            false => length / status.confirmed_rate + status.send_interval.as_secs_f64(),
+        };
         let max_delay_s = if cache.is_call { MAX_CALL_STILL_DELAY_S } else { MAX_STILL_DELAY_S };
         keyframe_length > 0 && duration_s + status.queue_delay.as_secs_f64() <= max_delay_s
     }
