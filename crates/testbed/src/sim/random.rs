@@ -11,6 +11,8 @@ use crate::report::{Report, TimelineEntry};
 
 /// The schedules from this seed on have external key distributors.
 const FIRST_DISTRIBUTOR_SEED: u64 = 1_000_000_000_000;
+/// The schedules from this seed on draw zones and renditions, and have distributors in half of the cases.
+const FIRST_ZONE_SEED: u64 = 2_000_000_000_000;
 /// Faults start within this range of seconds. It is short, so that they overlap.
 const FAULT_START_RANGE: std::ops::Range<f64> = 2.0..14.0;
 /// Every client must play again this long after the last fault has ended.
@@ -25,6 +27,7 @@ struct Builder {
     relay_count: u32,
     roster_count: u32,
     distributor_count: u32,
+    zone_count: u32,
     has_calls: bool,
     events: String,
     last_end_s: f64,
@@ -46,6 +49,9 @@ impl Builder {
     }
 
     fn draw_relay_target(&mut self) -> String {
+        if self.zone_count > 1 && self.generator.random_bool(0.2) {
+            return format!("target = \"relay:zone\", count = {}", self.relay_count.div_ceil(self.zone_count));
+        }
         let selector = self.choose(&["random", "busiest", "ingest", "interior", "all"]);
         let count = if self.generator.random_bool(0.7) { 1 } else { self.generator.random_range(1..=self.relay_count) };
         format!("target = \"relay:{selector}\", count = {count}")
@@ -196,6 +202,16 @@ impl Builder {
         self.choose(rates)
     }
 
+    /// Returns the keys of a video whose highest rendition has `video_kbps`. The uplink has room for all renditions.
+    fn draw_renditions(&mut self, video_kbps: u32) -> String {
+        let format_rendition =
+            |kbps: u32, interval_s: u32| format!("{{ kbps = {kbps}, keyframe_interval_s = {interval_s} }}");
+        let mut renditions = vec![format_rendition(video_kbps / 3, self.choose(&[1, 2]))];
+        renditions.extend(self.generator.random_bool(0.5).then(|| format_rendition(video_kbps * 3 / 5, 2)));
+        renditions.push(format_rendition(video_kbps, 2));
+        format!("renditions = [{}]", renditions.join(", "))
+    }
+
     fn draw_simulator_table(&mut self) -> String {
         let mut control_faults = String::new();
         for _ in 0..self.choose(&[0, 0, 1, 2]) {
@@ -232,7 +248,11 @@ pub fn generate_schedule(seed: u64) -> String {
     let mut generator = create_generator(seed, "random schedule", 0);
     let (relay_count, has_calls) = (generator.random_range(1..=4), generator.random_bool(0.5));
     let roster_count = [1, 3, 3, 5][generator.random_range(0..4)];
-    let (distributor_count, distributor_keys) = if seed >= FIRST_DISTRIBUTOR_SEED {
+    let has_zones = seed >= FIRST_ZONE_SEED;
+    let zone_count = if has_zones { generator.random_range(relay_count.min(2)..=relay_count.min(3)) } else { 1 };
+    let zone_key = if has_zones { format!("zone_count = {zone_count}\n") } else { String::new() };
+    let has_distributors = if has_zones { generator.random_bool(0.5) } else { seed >= FIRST_DISTRIBUTOR_SEED };
+    let (distributor_count, distributor_keys) = if has_distributors {
         let (count, old_percent) = (generator.random_range(1..=4), [0, 0, 30][generator.random_range(0..3)]);
         (count, format!("distributor_count = {count}\nold_ticket_percent = {old_percent}\n"))
     } else {
@@ -243,6 +263,7 @@ pub fn generate_schedule(seed: u64) -> String {
         relay_count,
         roster_count,
         distributor_count,
+        zone_count,
         has_calls,
         events: String::new(),
         last_end_s: 0.0,
@@ -260,6 +281,9 @@ pub fn generate_schedule(seed: u64) -> String {
     let earlier_removal_count = builder.choose(&[0, 0, 0, 0, 100, 1000, 1000, 40_000]);
     let (bad_loss_percent, bad_rtt_ms) = (builder.choose(&[20, 50]), builder.choose(&[80, 600, 3000]));
     let (bad_kbps, viewer_count) = (builder.choose(&[0, 0, 100]), builder.generator.random_range(4..=10));
+    let has_renditions = has_zones && video_kbps > 0 && builder.generator.random_bool(0.7);
+    let video_keys =
+        if has_renditions { builder.draw_renditions(video_kbps) } else { format!("video_kbps = {video_kbps}") };
     let calls = if has_calls { "\n[calls]\ncount = 1\nmedia = \"m\"\nvideo_share = 0.5\nramp_s = 1\n" } else { "" };
     format!(
         r#"name = "random"
@@ -273,10 +297,10 @@ event = [
 relay_count = {relay_count}
 roster_count = {roster_count}
 relay_thread_count = {relay_thread_count}
-{distributor_keys}
+{zone_key}{distributor_keys}
 [media.m]
 audio_kbps = 24
-video_kbps = {video_kbps}
+{video_keys}
 
 {links}
 [link.bad]
