@@ -12,6 +12,12 @@ const MAX_INCOMING_DATAGRAM_COUNT = 1024;
 const MAX_OUTGOING_DATAGRAM_COUNT = 64;
 /** A browser throttles its uplink under loss. Its queue would then only delay what the link has already repeated. */
 const MAX_OUTGOING_AGE_MS = 100;
+const MAX_SESSION_COUNT = 4;
+/** A tunnel gets its further sessions once it sends this many bytes in each of two periods, 96 kbit/s, which no viewer does. */
+const MIN_STRIPED_LENGTH = 6000;
+const STRIPING_PERIOD_MS = 500;
+/** It closes them after this long at a lower rate. */
+const STRIPING_TIMEOUT_MS = 20_000;
 
 export const connector = new Connector(probeSite);
 
@@ -29,12 +35,64 @@ export const connector = new Connector(probeSite);
  */
 export function openTunnel(url, certificateHashes, listener) {
   try {
-    return url.startsWith("https:") ? openWebTransport(url, certificateHashes, listener) : openWebSocket(url, listener);
+    return url.startsWith("https:")
+      ? openStripedTunnel(url, certificateHashes, listener)
+      : openWebSocket(url, listener);
   } catch {
     // The constructor throws for a URL that the page may not use, such as ws: from https:.
     queueMicrotask(listener.handleClosed);
     return { send() {}, close() {} };
   }
+}
+
+/**
+ * A browser limits each WebTransport session by its loss, to 600 kbit/s in Chromium and 180 in Firefox at 15%. So a
+ * tunnel that sends much spreads its datagrams over several sessions. The link's own congestion control still covers their sum.
+ * @type {typeof openTunnel}
+ */
+function openStripedTunnel(url, certificateHashes, listener) {
+  const main = openWebTransport(url, certificateHashes, listener);
+  /** @type {Tunnel[]} */
+  const extraSessions = [];
+  /** @type {Tunnel[]} */
+  let openSessions = [main];
+  let [sentCount, periodLength, periodEnd, busyPeriodCount, lastBusyTime] = [0, 0, 0, 0, -Infinity];
+  const closeExtraSessions = () => {
+    extraSessions.splice(0).forEach((session) => session.close());
+    openSessions = [main];
+  };
+  const addSession = () => {
+    const session = openWebTransport(url, certificateHashes, {
+      handleOpened: () => void (extraSessions.includes(session) && openSessions.push(session)),
+      // The relay asks whether the link has moved to this session. Without an answer, it keeps sending on the main one.
+      handleMessage() {},
+      // It is not replaced, since failed handshakes delay later ones.
+      handleClosed: () => void (openSessions = openSessions.filter((other) => other !== session)),
+    });
+    extraSessions.push(session);
+  };
+  return {
+    send(message) {
+      const now = performance.now();
+      periodLength += message.length;
+      if (now >= periodEnd) {
+        // A handshake fills at most one period.
+        busyPeriodCount = periodLength >= MIN_STRIPED_LENGTH ? busyPeriodCount + 1 : 0;
+        if (busyPeriodCount >= 2) {
+          lastBusyTime = now;
+          Array.from({ length: MAX_SESSION_COUNT - 1 - extraSessions.length }, addSession);
+        } else if (now >= lastBusyTime + STRIPING_TIMEOUT_MS) {
+          closeExtraSessions();
+        }
+        [periodLength, periodEnd] = [0, now + STRIPING_PERIOD_MS];
+      }
+      openSessions[sentCount++ % openSessions.length]?.send(message);
+    },
+    close() {
+      closeExtraSessions();
+      main.close();
+    },
+  };
 }
 
 /** @type {typeof openTunnel} */

@@ -1,15 +1,14 @@
 // The pages of a source and of a reporter, in browsers with fake devices.
 
+import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
-import { mkdtemp, rm } from "node:fs/promises";
+import { mkdtemp, readFile, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { promisify } from "node:util";
 
-import { firefox } from "playwright-core";
-
-import { PlayerPage, findProgram, launchBrowser } from "./browser.js";
-import { Cluster, TIMEOUT_MS, waitUntil } from "./cluster.js";
+import { PlayerPage, launchBrowser } from "./browser.js";
+import { Cluster, waitUntil } from "./cluster.js";
 
 /** @import { TestContext } from "node:test" */
 /** @import { Browser } from "playwright-core" */
@@ -26,21 +25,21 @@ export const REPORTER = { toneHz: 1700, left: "lime", right: "red", colors: "gr"
  * Returns ffmpeg's inputs for the sound and the picture of `party`. The tone pulses, or it would be suppressed as noise.
  * @param {typeof SOURCE} party
  */
-export function formatInputs({ toneHz, left, right }, noiseLevel = 0) {
+export function formatInputs({ toneHz, left, right }) {
   return {
     audio: `-f lavfi -i sine=${toneHz}:r=48000,tremolo=f=3:d=1,volume=4`,
-    video: `-f lavfi -i color=${left}:320x360:r=30,pad=640:360:color=${right},noise=alls=${noiseLevel}:allf=t`,
+    video: `-f lavfi -i color=${left}:320x360:r=30,pad=640:360:color=${right}`,
   };
 }
 
 /**
  * Starts a Chromium whose microphone and camera are those of `party`, and which grants every permission.
  * @param {typeof SOURCE} party
- * @param {number} noiseLevel Makes the video fill its bitrate.
+ * @param {boolean} hasMotion Replaces the picture by one that fills any bitrate.
  */
-export async function launchChromium(party, noiseLevel = 0) {
+export async function launchChromium(party, hasMotion = false) {
   const directory = await mkdtemp(join(tmpdir(), "blindrelay-devices-"));
-  const { audio, video } = formatInputs(party, noiseLevel);
+  const { audio, video } = { ...formatInputs(party), ...(hasMotion && { video: "-f lavfi -i testsrc2=640x360:r=30" }) };
   const args = `-loglevel error ${audio} ${video} -map 0 -t 1 microphone.wav -map 1 -t 1 -pix_fmt yuv420p camera.y4m`;
   await promisify(execFile)("ffmpeg", args.split(" "), { cwd: directory });
   const browser = await launchBrowser(
@@ -50,20 +49,6 @@ export async function launchChromium(party, noiseLevel = 0) {
     `--use-file-for-fake-video-capture=${directory}/camera.y4m`,
   );
   return browser.on("disconnected", () => rm(directory, { recursive: true }));
-}
-
-/**
- * Starts Firefox. Its microphone gives a steady tone of `toneHz`, and its camera one changing color.
- * @param {number} toneHz
- */
-export function launchFirefox(toneHz) {
-  const firefoxUserPrefs = {
-    "media.navigator.streams.fake": true,
-    "media.navigator.permission.disabled": true,
-    "media.navigator.audio.fake_frequency": toneHz,
-  };
-  const executablePath = findProgram("firefox-esr", "FIREFOX");
-  return firefox.launch({ channel: "moz-firefox", executablePath, firefoxUserPrefs, timeout: TIMEOUT_MS });
 }
 
 /**
@@ -93,6 +78,31 @@ export class CallPage extends PlayerPage {
     await desk.setUpDesk(join(cluster.directory, "reporter.key"), PASSPHRASE);
     await desk.waitForState("waiting", "Ready for calls");
     return desk;
+  }
+
+  /**
+   * Closes the page after the test, which fails if a script has thrown.
+   * @param {TestContext} context
+   */
+  closeAfter(context) {
+    context.after(async () => {
+      await this.page.close();
+      assert.deepEqual(this.errors, []);
+    });
+    return this;
+  }
+
+  /**
+   * Saves the received file, and returns its contents.
+   * @param {string} expectedName
+   */
+  async saveFile(expectedName) {
+    const [download] = await Promise.all([
+      this.page.waitForEvent("download"),
+      this.page.getByRole("link", { name: "Save" }).click(),
+    ]);
+    assert.equal(download.suggestedFilename(), expectedName);
+    return readFile(await download.path());
   }
 
   /**

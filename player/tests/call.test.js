@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { randomBytes } from "node:crypto";
-import { readFile } from "node:fs/promises";
+import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { promisify } from "node:util";
@@ -19,24 +19,10 @@ import {
   startCallCluster,
 } from "./call-page.js";
 import { BINARY, PLAYER_DIRECTORY, Process, waitUntil } from "./cluster.js";
-
-/** @import { TestContext } from "node:test" */
+import { launchFirefox } from "./firefox.js";
 
 const [sourceBrowser, reporterBrowser] = await Promise.all([launchChromium(SOURCE), launchChromium(REPORTER)]);
 after(() => Promise.all([sourceBrowser.close(), reporterBrowser.close()]));
-
-/**
- * Closes `page` after the test, which fails if a script has thrown.
- * @param {TestContext} context
- * @param {CallPage} page
- */
-function closeLater(context, page) {
-  context.after(async () => {
-    await page.page.close();
-    assert.deepEqual(page.errors, []);
-  });
-  return page;
-}
 
 /**
  * Returns what ffmpeg decodes of `path` with the output options `args`.
@@ -51,7 +37,7 @@ async function decodeFile(path, args) {
 test("a link calls the command, and each side gets the other's sound and picture", async (context) => {
   const cluster = await startCallCluster(context, 1);
   const link = (await cluster.runCommand(`invite create ada --link ${cluster.callUrl}`)).trim();
-  const source = closeLater(context, await CallPage.open(sourceBrowser, link, PHONE));
+  const source = (await CallPage.open(sourceBrowser, link, PHONE)).closeAfter(context);
   await source.waitForState("ready", "Call the reporter");
   assert.equal(source.page.url(), cluster.callUrl);
   await source.pressButton("Check microphone");
@@ -99,8 +85,8 @@ test("a link calls the command, and each side gets the other's sound and picture
 
 test("two pages talk, mute, share, write and send a file, through the loss of their relay", async (context) => {
   const cluster = await startCallCluster(context, 2);
-  const desk = closeLater(context, await CallPage.openDesk(reporterBrowser, cluster));
-  const source = closeLater(context, await CallPage.open(sourceBrowser, await desk.createLink("<b>Ada</b>"), LAPTOP));
+  const desk = (await CallPage.openDesk(reporterBrowser, cluster)).closeAfter(context);
+  const source = (await CallPage.open(sourceBrowser, await desk.createLink("<b>Ada</b>"), LAPTOP)).closeAfter(context);
   await source.waitForState("ready", "Call the reporter");
   await source.pressButton("Turn on camera");
   await desk.setHidden(true);
@@ -137,12 +123,7 @@ test("two pages talk, mute, share, write and send a file, through the loss of th
     () => source.getCallStatistics(),
     (statistics) => statistics.relay !== relay,
   );
-  const [download] = await Promise.all([
-    desk.page.waitForEvent("download"),
-    desk.page.getByRole("link", { name: "Save" }).click(),
-  ]);
-  assert.equal(download.suggestedFilename(), "memo.html");
-  assert.ok(buffer.equals(await readFile(await download.path())));
+  assert.ok(buffer.equals(await desk.saveFile("memo.html")));
   await source.waitForText("#messages .file", "Delivered");
   await Promise.all([source.waitForState("connected", "Connected"), desk.waitForState("connected", "<b>Ada</b>")]);
 
@@ -179,13 +160,59 @@ test("the two links of `dev` make a call without UDP", async (context) => {
   context.after(() => dev.stopProcess("SIGINT"));
   await dev.waitForOutput("desk_link");
   const result = JSON.parse(String(dev.output.split("\n").find((line) => line.includes("desk_link"))));
-  const desk = closeLater(context, await CallPage.open(reporterBrowser, result.desk_link, PHONE));
+  const desk = (await CallPage.open(reporterBrowser, result.desk_link, PHONE)).closeAfter(context);
   await desk.waitForState("demo", "A desk for a trial");
   await desk.pressButton("Open the desk");
-  const source = closeLater(context, await CallPage.open(sourceBrowser, result.call_link, PHONE));
+  const source = (await CallPage.open(sourceBrowser, result.call_link, PHONE)).closeAfter(context);
   await source.connectCall(desk, "source");
   await Promise.all([source.pressButton("Turn on camera"), desk.pressButton("Turn on camera")]);
   await Promise.all([source.waitForTone(REPORTER.toneHz), desk.waitForTone(SOURCE.toneHz)]);
   await Promise.all([source.waitForColors(REPORTER.colors), desk.waitForColors(SOURCE.colors)]);
   await source.waitForText("#connection", "over TCP");
+});
+
+test("Firefox and Chromium talk in either role", async (context) => {
+  const cluster = await startCallCluster(context, 1);
+  const firefox = await launchFirefox(SOURCE.toneHz);
+  context.after(() => firefox.close());
+  for (const isFirefoxSource of [true, false]) {
+    const desk = await CallPage.openDesk(isFirefoxSource ? reporterBrowser : firefox, cluster);
+    const source = await CallPage.open(isFirefoxSource ? firefox : reporterBrowser, await desk.createLink("Ada"));
+    await source.connectCall(desk, "Ada");
+    const [firefoxPage, chromiumPage] = isFirefoxSource ? [source, desk] : [desk, source];
+    await Promise.all([firefoxPage.waitForTone(REPORTER.toneHz), chromiumPage.waitForTone(SOURCE.toneHz)]);
+    await Promise.all([source.pressButton("Turn on camera"), desk.pressButton("Turn on camera")]);
+    await firefoxPage.waitForColors(REPORTER.colors);
+    // Firefox's camera passes through every hue.
+    await chromiumPage.waitForColors("gg");
+    await chromiumPage.waitForColors("rr");
+    await source.pressButton("Hang up");
+    await desk.waitForState("waiting", "Ready for calls");
+    assert.deepEqual([...source.errors, ...desk.errors], []);
+    await Promise.all([source.page.close(), desk.page.close()]);
+  }
+});
+
+test("a page and the command exchange text and files", async (context) => {
+  const cluster = await startCallCluster(context, 1);
+  const desk = (await CallPage.openDesk(reporterBrowser, cluster)).closeAfter(context);
+  const buffer = randomBytes(5_000_000);
+  await writeFile(join(cluster.directory, "link"), await desk.createLink("Ada"));
+  await writeFile(join(cluster.directory, "memo.pdf"), buffer);
+  const caller = cluster.startCommand(
+    ..."call dial link --send-text héllo --send-file memo.pdf --save-files .".split(" "),
+  );
+  await desk.pressButton("Accept");
+  await desk.waitForText("#messages", "héllo");
+  await desk.page.setInputFiles("#attachment", {
+    name: "reply.txt",
+    mimeType: "text/plain",
+    buffer: Buffer.from("reply"),
+  });
+  await desk.waitForText("#messages .outgoing", "Delivered");
+  assert.equal(await readFile(join(cluster.directory, "reply.txt"), "utf8"), "reply");
+  await desk.pressButton("Receive");
+  assert.deepEqual(await caller.exit, [0, null], caller.output);
+  await desk.page.click("summary");
+  assert.ok(buffer.equals(await desk.saveFile("memo.pdf")));
 });

@@ -11,8 +11,9 @@ import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
 
-import { CallPage, REPORTER, SOURCE, launchChromium, launchFirefox } from "./call-page.js";
+import { CallPage, REPORTER, SOURCE, launchChromium } from "./call-page.js";
 import { Cluster } from "./cluster.js";
+import { launchFirefox } from "./firefox.js";
 import { ImpairedPath } from "./path.js";
 
 /** The encoder and the jitter buffer adapt in this time. */
@@ -90,7 +91,7 @@ function listIntervals(times) {
 
 const [cluster, path] = [new Cluster(), new ImpairedPath()];
 const browsers = await Promise.all([
-  options.firefox ? launchFirefox(SOURCE.toneHz) : launchChromium(SOURCE, 30),
+  options.firefox ? launchFirefox(SOURCE.toneHz) : launchChromium(SOURCE, true),
   launchChromium(REPORTER),
 ]);
 try {

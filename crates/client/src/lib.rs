@@ -31,13 +31,16 @@ pub use blindrelay_proto::{
     VerifyingKey, ViewerAccess,
 };
 pub use bytes::Bytes;
+pub use node::chat::{ChatError, ChatFailure, is_chat_frame};
 pub use node::tunnel::{Carrier, CarrierEvent, TunnelFault};
 pub use node::{
     CallEnd, CallEvent, CallState, FailoverReason, InputStats, PublisherConfig, PublisherEnd, PublisherEvent,
     PublisherState, PublisherStatus, RelayBudget, RelayFault, Rendition, UplinkStatus, ViewerConfig, ViewerEnd,
     ViewerEvent, ViewerState,
 };
-pub use sdk::{Call, CallHandle, CallOptions, Error, NetworkOptions, Publisher, Viewer};
+pub use sdk::{
+    Call, CallChat, CallHandle, CallOptions, ChatUpdate, DeliveryError, Error, NetworkOptions, Publisher, Viewer,
+};
 pub use zeroize::Zeroizing;
 
 /// The crates whose other types appear in the signatures of [`node`], [`KeyLog`] and [`store::Record`].

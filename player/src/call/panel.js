@@ -65,6 +65,7 @@ export class CallPanel {
     // The second click of a double click would hit the button that has taken the first one's position.
     getElement("connect", HTMLElement).onclick = ({ detail }) => detail < 2 && this.onConnect();
     getElement("hang-up", HTMLElement).onclick = ({ detail }) => detail < 2 && this.onHangUp();
+    addEventListener("click", () => this.devices.audio?.context.resume());
     addEventListener("beforeunload", (event) => this.isConnected && event.preventDefault());
     addEventListener("pagehide", () => worker.callMethod("stop"));
     // A page that returns from the back-forward cache has hung up.
@@ -206,7 +207,10 @@ export class CallPanel {
       : isStalled &&
         document.body.dataset.state === "connected" &&
         "The other side’s video does not get through at present.";
-    setText("notice", this.devices.problem || mediaProblem || "");
+    const isSuspended = this.isConnected && this.devices.audio?.context.state !== "running";
+    const audioProblem =
+      isSuspended && "The sound has stopped in both directions. Connect a speaker, and click on this page.";
+    setText("notice", this.devices.problem || audioProblem || mediaProblem || "");
   }
 }
 

@@ -104,8 +104,8 @@ export class JitterBuffer {
   concealedLength = 0;
   /** @type {Packet[]} */
   #queue = [];
-  /** @type {number[]} */
-  #latenesses = [];
+  /** @type {{ lateness: number, isBacklog: boolean }[]} */
+  #arrivals = [];
   #packetCount = 0;
   #minLateness = 0;
   #targetOffset = 0;
@@ -131,8 +131,9 @@ export class JitterBuffer {
   /** @param {Packet} packet */
   addPacket(packet) {
     const lateness = this.#clock - packet.time;
-    if (Math.abs(lateness - (this.#latenesses.at(-1) ?? lateness)) > MAX_JUMP) {
-      [this.#latenesses, this.#queue, this.#packetCount] = [[], [], 0];
+    const previous = this.#arrivals.at(-1);
+    if (!previous || Math.abs(lateness - previous.lateness) > MAX_JUMP) {
+      [this.#arrivals, this.#queue, this.#packetCount, this.#minLateness] = [[], [], 0, lateness];
     }
     if (this.#queue.push(packet) > MAX_QUEUED_COUNT) {
       this.#queue.shift();
@@ -140,17 +141,18 @@ export class JitterBuffer {
     if (packet.isConcealed) {
       return;
     }
-    // The first packets have waited for the path, which says nothing about its jitter.
-    const isSettled = ++this.#packetCount === RECENT_PACKET_COUNT;
-    this.#latenesses = [
-      ...this.#latenesses.slice(isSettled ? -RECENT_PACKET_COUNT / 2 : 1 - WINDOW_PACKET_COUNT),
-      lateness,
-    ];
-    this.#minLateness = Math.min(...this.#latenesses.slice(-RECENT_PACKET_COUNT));
-    const sorted = Float64Array.from(
-      this.#latenesses.filter((value) => value <= this.#minLateness + MAX_JITTER),
-    ).sort();
-    this.#targetOffset = (sorted[Math.floor(sorted.length * QUANTILE)] ?? lateness) + MARGIN;
+    // The packets that follow an outage, and the first ones, have waited for the path. That says nothing about its jitter.
+    const isDraining = previous !== undefined && previous.isBacklog && lateness < previous.lateness - MARGIN;
+    const isBacklog = isDraining || lateness > this.#minLateness + MAX_JITTER;
+    const keptCount = ++this.#packetCount === RECENT_PACKET_COUNT ? RECENT_PACKET_COUNT / 2 : WINDOW_PACKET_COUNT;
+    this.#arrivals = [...this.#arrivals.slice(1 - keptCount), { lateness, isBacklog }];
+    this.#minLateness = Math.min(...this.#arrivals.slice(-RECENT_PACKET_COUNT).map(({ lateness }) => lateness));
+    const counted = this.#arrivals.filter(
+      ({ lateness, isBacklog }) => !isBacklog && lateness <= this.#minLateness + MAX_JITTER,
+    );
+    const sorted = Float64Array.from(counted, ({ lateness }) => lateness).sort();
+    this.#targetOffset =
+      Math.max(sorted[Math.floor(sorted.length * QUANTILE)] ?? -Infinity, this.#minLateness) + MARGIN;
   }
 
   /** @param {Float32Array} output */

@@ -12,6 +12,8 @@ const MIN_KEYFRAME_INTERVAL_MS = 500;
 /** Some encoders restart with each configuration, so a higher bitrate applies only from this factor on. */
 const MIN_INCREASE_RATIO = 1.2;
 const MAX_QUEUED_COUNT = 2;
+/** An encoder exceeds its bitrate for pictures that it cannot compress further. This much excess, as of a keyframe, is allowed. */
+const MAX_EXCESS_MS = 250;
 
 /** The steps for each kind of content. A screen keeps its text readable, and gives up its frame rate instead. */
 const LADDERS = {
@@ -53,6 +55,8 @@ export class PictureEncoder {
   #lastKeyframeMs = -Infinity;
   #isKeyframeRequested = false;
   #lastTimestampUs = -Infinity;
+  /** When the output so far would have left at the bitrate. */
+  #drainTime = 0;
   #content;
   #encoder;
 
@@ -64,7 +68,10 @@ export class PictureEncoder {
   constructor(content, handlePicture, handleFailure) {
     this.#content = content;
     this.#encoder = new VideoEncoder({
-      output: (chunk) => handlePicture(chunk.timestamp, chunk.type === "key", copyChunk(chunk)),
+      output: (chunk) => {
+        this.#drainTime = Math.max(this.#drainTime, performance.now()) + (8000 * chunk.byteLength) / this.#bitrate;
+        handlePicture(chunk.timestamp, chunk.type === "key", copyChunk(chunk));
+      },
       error: handleFailure,
     });
   }
@@ -74,7 +81,7 @@ export class PictureEncoder {
   }
 
   get isBusy() {
-    return this.#encoder.encodeQueueSize >= MAX_QUEUED_COUNT;
+    return this.#encoder.encodeQueueSize >= MAX_QUEUED_COUNT || this.#drainTime > performance.now() + MAX_EXCESS_MS;
   }
 
   /** @param {number} bitrate */

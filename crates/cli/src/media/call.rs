@@ -12,7 +12,7 @@ use blindrelay_client::discovery::survey_line_relays;
 use blindrelay_client::node::{CallEnd, CallEvent, CallState};
 use blindrelay_client::store::{CredentialFile, InviteList};
 use blindrelay_client::{
-    AnswerMode, Call, CallId, Error, Interface, OutgoingFrame, RelayBudget, SessionEnd, TransferProgress,
+    AnswerMode, Call, CallId, Error, Interface, OutgoingFrame, RelayBudget, SessionEnd, TransferProgress, is_chat_frame,
 };
 use blindrelay_proto::{Invite, InviteId, StreamId};
 use clap::{Args, Subcommand};
@@ -21,6 +21,7 @@ use tokio::sync::mpsc;
 
 use super::MEDIA_HELP;
 use super::answer::{AnswerChoice, discard_typed_input, read_answers, show_question};
+use super::chat::{ChatOptions, ChatSession};
 use super::session::{Client, SessionOptions, State, UnconfirmedFrames, Update, run_session};
 use super::sink::{Sink, SinkOptions};
 use super::source::{InputMode, SenderRole, Source, SourceOptions};
@@ -42,7 +43,7 @@ pub enum CallCommand {
 
 Examples:
   blindrelay call listen --input-command ./microphone.sh --output - | ffplay -
-  blindrelay call listen --output - > received.ts"))]
+  blindrelay call listen --output - --save-files inbox > received.ts"))]
     Listen {
         /// The signed manifest
         #[arg(long, value_name = "FILE", default_value = MANIFEST_PATH)]
@@ -57,6 +58,8 @@ Examples:
         reporter: ReporterOptions,
         #[command(flatten)]
         media: CallOptions,
+        #[command(flatten)]
+        chat: ChatOptions,
     },
     /// Call the reporter who made an invite; the call's relay sees both parties' IP addresses
     #[command(after_help = format!("{MEDIA_HELP}
@@ -64,12 +67,15 @@ Examples:
 Examples:
   blindrelay call dial source-1.invite --input-command ./microphone.sh --output - | ffplay -
   cat recording.ts | blindrelay call dial source-1.invite --input - --input-mode file
+  blindrelay call dial source-1.invite --send-text 'As promised' --send-file memo.pdf
   blindrelay call dial source-1.invite --video-kbps 0 --duration 10s"))]
     Dial {
         /// A file with the invite (- for standard input); line breaks, quoting and surrounding text are ignored
         invite: PathBuf,
         #[command(flatten)]
         media: CallOptions,
+        #[command(flatten)]
+        chat: ChatOptions,
     },
 }
 
@@ -110,6 +116,7 @@ impl CallOptions {
 
 struct Party {
     call: Call,
+    chat: ChatSession,
     output: Output,
     /// A listener's invites, or `None` for a source.
     invites: Option<RefCell<InviteList>>,
@@ -130,7 +137,8 @@ impl CallCommand {
         let (Self::Listen { media, .. } | Self::Dial { media, .. }) = &self;
         media.source.check_exclusive_input(context.passphrase_file.as_deref(), "--passphrase-file")?;
         match self {
-            Self::Listen { manifest, answer, zone, reporter: reporter_options, media } => {
+            Self::Listen { manifest, answer, zone, reporter: reporter_options, media, chat } => {
+                let chat = ChatSession::new(chat, context.output)?;
                 let mut options = media.get_client_options();
                 options.zone = zone;
                 let (source, sink) = media.open_media(SenderRole::Listener, context.output).await?;
@@ -156,8 +164,8 @@ impl CallCommand {
                 options.answer_mode = answer_mode;
                 options.waits_for_recovery = source.mode == InputMode::File;
                 let call = Call::listen_with_options(credential.signer, trust, entries, &options)?;
-                let party = Party::new(call, context.output, Some(invites));
-                let session = run_session(context.output, &media.session, &party, Some(source), sink);
+                let party = Party::new(call, chat, context.output, Some(invites));
+                let session = party.run_session(&media.session, Some(source), sink);
                 let mut session = pin!(context.run_storing_manifests(&manifest, || party.call.get_trust(), session));
                 let guard = async {
                     tokio::select! {
@@ -171,7 +179,9 @@ impl CallCommand {
                     result = guard => result.and(tokio::join!(party.call.close(), session).1),
                 }
             }
-            Self::Dial { invite: path, media } => {
+            Self::Dial { invite: path, media, chat } => {
+                let has_media = !(chat.is_finite() && media.source.is_unnamed());
+                let chat = ChatSession::new(chat, context.output)?;
                 media.source.check_exclusive_input(Some(&path), "the invite")?;
                 let (source, sink) = media.open_media(SenderRole::Caller, context.output).await?;
                 let invite: Invite = context.open_envelope(&load_access_envelope(&path)?, &path)?;
@@ -179,8 +189,9 @@ impl CallCommand {
                 let mut options = media.get_client_options();
                 options.waits_for_recovery = source.mode == InputMode::File;
                 let call = Call::dial_with_options(invite, &options)?;
-                let party = Party::new(call, context.output, None);
-                run_session(context.output, &media.session, &party, Some(source), sink).await
+                Party::new(call, chat, context.output, None)
+                    .run_session(&media.session, has_media.then_some(source), sink)
+                    .await
             }
         }
     }
@@ -218,9 +229,10 @@ fn warn_of_relay_limit(output: Output, max_count: usize) {
 }
 
 impl Party {
-    fn new(call: Call, output: Output, invites: Option<InviteList>) -> Self {
+    fn new(call: Call, chat: ChatSession, output: Output, invites: Option<InviteList>) -> Self {
         Self {
             call,
+            chat,
             output,
             invites: invites.map(RefCell::new),
             incoming_call: Cell::new(None),
@@ -229,6 +241,23 @@ impl Party {
             unconfirmed_frame_count: Cell::new(0),
             earlier_undelivered_count: Cell::new(0),
         }
+    }
+
+    /// Without a `source`, the party hangs up once its text and files have arrived.
+    async fn run_session(&self, options: &SessionOptions, source: Option<Source>, sink: Sink) -> Result<()> {
+        let has_source = source.is_some();
+        let send_items = async {
+            self.chat.send_items().await;
+            if !has_source {
+                self.hang_up().await;
+            }
+        };
+        let result = tokio::select! {
+            biased;
+            _ = async { tokio::join!(send_items, self.chat.send_lines()) } => Ok(()),
+            result = run_session(self.output, options, self, source, sink) => result,
+        };
+        result.and(self.chat.check_delivery())
     }
 
     /// Applies each answer to the call that rings. An answer that was typed earlier applies to no later call.
@@ -380,7 +409,19 @@ impl Client for Party {
     async fn next_update(&self) -> Option<Update> {
         loop {
             match self.call.next_event().await? {
-                CallEvent::State(state) => return Some(Update::State(self.describe_state(state))),
+                CallEvent::State(state) => {
+                    match state {
+                        CallState::Connected { .. } => self.chat.start_chat(self.call.get_connected_handle()),
+                        CallState::Ended(_) => self.chat.close_chat().await,
+                        _ => {}
+                    }
+                    return Some(Update::State(self.describe_state(state)));
+                }
+                CallEvent::TransferFrame { frame, .. } if is_chat_frame(&frame) => {
+                    if let Some(chat) = self.chat.get_chat() {
+                        chat.handle_frame(frame).await;
+                    }
+                }
                 CallEvent::Frame(received) | CallEvent::TransferFrame { frame: received, .. } => {
                     return Some(Update::Frame(received));
                 }

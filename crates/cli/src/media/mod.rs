@@ -3,6 +3,7 @@
 mod answer;
 pub(crate) mod call;
 pub(crate) mod carrier;
+mod chat;
 mod distributor_warnings;
 mod endpoint;
 pub mod framing;

@@ -1,6 +1,7 @@
 //! Each job of an operator, administrator, publisher and reporter, through the real binary.
 
 mod broadcast;
+mod call_chat;
 mod call_totals;
 mod caller_input;
 mod calls;

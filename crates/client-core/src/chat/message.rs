@@ -33,6 +33,12 @@ pub enum Body {
     Cancellation,
 }
 
+impl Body {
+    pub fn is_file_data(&self) -> bool {
+        matches!(self, Self::Chunk(_) | Self::End(_))
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct Message {
     /// As the message's sender knows it.
@@ -45,7 +51,7 @@ impl Message {
         let payload = codec::encode(self).into();
         let mut frame = OutgoingFrame::from(Frame { track: Track::Data, is_keyframe: false, payload });
         frame.description.codec_parameters = Bytes::from_static(CODEC_PARAMETERS);
-        (if matches!(self.body, Body::Chunk(_) | Body::End(_)) { FILE_TRANSFER } else { TEXT_TRANSFER }, frame)
+        (if self.body.is_file_data() { FILE_TRANSFER } else { TEXT_TRANSFER }, frame)
     }
 
     pub fn decode(received: &ReceivedFrame) -> Option<Self> {

@@ -334,7 +334,9 @@ impl Chat {
     }
 
     fn queue_message(&mut self, id: ItemId, body: Body) {
-        self.outbox.push_back(Message { id, body });
+        // A call may refuse a file's frames for long, and those must not hold up the others.
+        let index = self.outbox.partition_point(|message| body.is_file_data() || !message.body.is_file_data());
+        self.outbox.insert(index, Message { id, body });
     }
 
     fn queue_reply(&mut self, id: ItemId, body: Body) {

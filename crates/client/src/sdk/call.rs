@@ -166,7 +166,7 @@ impl Call {
     }
 
     /// Returns the handle of the call whose `Connected` the application read last.
-    fn get_connected_handle(&self) -> CallHandle {
+    pub fn get_connected_handle(&self) -> CallHandle {
         self.create_handle(self.lock_polled_calls().connected)
     }
 

@@ -1,6 +1,7 @@
 //! Async handles over the client state machines.
 
 mod call;
+mod chat;
 pub(crate) mod confinement;
 pub mod driver;
 mod event_queue;
@@ -16,6 +17,7 @@ use std::net::SocketAddr;
 use blindrelay_e2ee::SealError;
 use blindrelay_net::LinkProfile;
 pub use call::{Call, CallHandle, CallOptions};
+pub use chat::{CallChat, ChatUpdate, DeliveryError, check_file};
 pub use publisher::Publisher;
 pub use viewer::Viewer;
 

@@ -1,0 +1,190 @@
+//! The text and the files of `call`.
+
+use std::cell::RefCell;
+use std::fs::File;
+use std::future::pending;
+use std::io::{BufRead, BufReader, Read};
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use blindrelay_client::node::chat::MAX_TEXT_LENGTH;
+use blindrelay_client::sdk::check_file;
+use blindrelay_client::store::StagedFile;
+use blindrelay_client::{CallChat, CallHandle, ChatUpdate, DeliveryError};
+use clap::Args;
+use serde_json::json;
+use tokio::sync::{mpsc, watch};
+
+use crate::failure::failure;
+use crate::output::Output;
+
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
+
+#[derive(Args)]
+#[command(next_help_heading = "Text and files")]
+pub struct ChatOptions {
+    /// Send this text at the answer; a listener sends it to its first caller only
+    #[arg(long, value_name = "TEXT")]
+    send_text: Vec<String>,
+    /// Send this file of at most 1 GiB at the answer. Without any input, `call dial` then hangs up
+    #[arg(long, value_name = "FILE")]
+    send_file: Vec<PathBuf>,
+    /// Send each line that comes from FILE during a call, such as a named pipe or another terminal
+    #[arg(long, value_name = "FILE")]
+    text_input: Option<PathBuf>,
+    /// Store the other party's files in DIRECTORY [default: decline them]
+    #[arg(long, value_name = "DIRECTORY")]
+    save_files: Option<PathBuf>,
+}
+
+impl ChatOptions {
+    /// Returns whether the flags name all that there is to send.
+    pub fn is_finite(&self) -> bool {
+        self.send_text.len() + self.send_file.len() > 0 && self.text_input.is_none()
+    }
+}
+
+/// The chats of a command's calls.
+pub struct ChatSession {
+    options: ChatOptions,
+    output: Output,
+    /// The chat of the connected call.
+    current: watch::Sender<Option<CallChat>>,
+    /// The first text or file of the flags that is not confirmed, and why.
+    failure: RefCell<Option<String>>,
+}
+
+impl ChatSession {
+    /// Checks the flags, which precedes any traffic.
+    pub fn new(options: ChatOptions, output: Output) -> Result<Self> {
+        if options.send_text.iter().any(|text| text.len() > MAX_TEXT_LENGTH) {
+            return Err(failure!(InvalidInput, "--send-text is longer than {MAX_TEXT_LENGTH} bytes; use --send-file"));
+        }
+        for path in &options.send_file {
+            check_file(path).map_err(|error| failure!(InvalidInput, "--send-file {path:?}: {error}"))?;
+        }
+        if let Some(path) = options.text_input.as_ref().filter(|path| !path.exists() || path.is_file() || path.is_dir())
+        {
+            return Err(failure!(InvalidInput, "--text-input {path:?} is not a pipe or a terminal"));
+        }
+        if let Some(directory) = &options.save_files {
+            StagedFile::new(&directory.join("file"))
+                .map_err(|error| failure!(InvalidInput, "--save-files: {error}"))?;
+        }
+        let has_items = options.send_text.len() + options.send_file.len() > 0;
+        let failure = RefCell::new(has_items.then(|| "the text or the files were not confirmed".to_owned()));
+        Ok(Self { options, output, current: watch::Sender::new(None), failure })
+    }
+
+    pub fn get_chat(&self) -> Option<CallChat> {
+        self.current.borrow().clone()
+    }
+
+    /// Starts the chat of `call`, unless that has one.
+    pub fn start_chat(&self, call: CallHandle) {
+        if self.get_chat().is_none() {
+            let (output, mut next_progress_time) = (self.output, Instant::now());
+            let handle_update = move |update| print_update(output, update, &mut next_progress_time);
+            match CallChat::start(call, self.options.save_files.clone(), handle_update) {
+                Ok(chat) => drop(self.current.send_replace(Some(chat))),
+                Err(error) => output.print_warning(format_args!("this call has no text or files: {error}")),
+            }
+        }
+    }
+
+    pub async fn close_chat(&self) {
+        if let Some(chat) = self.current.send_replace(None) {
+            chat.close().await;
+        }
+    }
+
+    /// Sends the texts and files of the flags in the first call, and returns when they are confirmed or one has failed.
+    pub async fn send_items(&self) {
+        let chat = self.current.subscribe().wait_for(Option::is_some).await.ok().and_then(|chat| chat.clone());
+        let Some(chat) = chat else { return };
+        let send_all = async {
+            for text in &self.options.send_text {
+                self.report_delivery("the text", chat.send_text(text).await)?;
+            }
+            for path in &self.options.send_file {
+                self.report_delivery(&format!("{path:?}"), chat.send_file(path).await)?;
+            }
+            Ok(())
+        };
+        self.failure.replace(send_all.await.err());
+    }
+
+    /// Sends the lines of `--text-input`. It never returns.
+    pub async fn send_lines(&self) {
+        let Some(path) = self.options.text_input.clone() else { return pending().await };
+        let (sender, mut lines) = mpsc::unbounded_channel();
+        let (current, output) = (self.current.subscribe(), self.output);
+        // A named pipe opens only once it has a writer, and ends with each writer.
+        std::thread::spawn(move || {
+            while let Ok(mut reader) = File::open(&path).map(BufReader::new) {
+                let mut line = Vec::new();
+                while (&mut reader)
+                    .take(MAX_TEXT_LENGTH as u64)
+                    .read_until(b'\n', &mut line)
+                    .is_ok_and(|length| length > 0)
+                {
+                    // A line belongs to the call during which it was read, and never to a later one.
+                    let _ =
+                        sender.send((String::from_utf8_lossy(&line).trim_end().to_owned(), current.borrow().clone()));
+                    line.clear();
+                }
+                std::thread::sleep(Duration::from_millis(100));
+            }
+            output.print_warning(format_args!("--text-input {path:?} can no longer be opened"));
+        });
+        while let Some((line, chat)) = lines.recv().await {
+            let result = match chat {
+                _ if line.is_empty() => continue,
+                Some(chat) => self.report_delivery("the text", chat.send_text(line).await),
+                None => Err("a line of --text-input was dropped, because no call is connected".to_owned()),
+            };
+            result.unwrap_or_else(|message| self.output.print_warning(message));
+        }
+        pending().await
+    }
+
+    /// Fails unless all texts and files of the flags are confirmed.
+    pub fn check_delivery(&self) -> Result<()> {
+        self.failure.take().map_or(Ok(()), |message| Err(failure!(Unavailable, "{message}")))
+    }
+
+    fn report_delivery(&self, subject: &str, result: Result<(), DeliveryError>) -> Result<(), String> {
+        result.map_err(|error| format!("{subject} was not delivered: {error}"))?;
+        self.output
+            .print_notice(json!({ "event": "delivered", "item": subject }), format_args!("delivered: {subject}"));
+        Ok(())
+    }
+}
+
+fn print_update(output: Output, update: ChatUpdate, next_progress_time: &mut Instant) {
+    match update {
+        ChatUpdate::Text(text) => {
+            output.print_notice(json!({ "event": "text", "text": text }), format_args!("text: {text}"))
+        }
+        ChatUpdate::Progress { name, is_incoming, position, length } if Instant::now() >= *next_progress_time => {
+            *next_progress_time = Instant::now() + PROGRESS_INTERVAL;
+            output.print_notice(
+                json!({ "event": "file_progress", "name": name, "is_incoming": is_incoming, "position": position, "length": length }),
+                format_args!("{}: {name:?}, {position} of {length} bytes", if is_incoming { "receiving" } else { "sending" }),
+            );
+        }
+        ChatUpdate::FileSaved { path } => output.print_notice(
+            json!({ "event": "file_saved", "path": path.to_string_lossy() }),
+            format_args!("saved: {path:?}"),
+        ),
+        ChatUpdate::FileFailed { name, error } => {
+            let advice = if matches!(error, DeliveryError::NoDirectory) { "; pass --save-files" } else { "" };
+            output.print_notice(
+                json!({ "event": "file_failed", "name": name, "message": error.to_string() }),
+                format_args!("warning: the other party's file {name:?} was not saved: {error}{advice}"),
+            );
+        }
+        _ => {}
+    }
+}

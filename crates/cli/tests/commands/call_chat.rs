@@ -1,0 +1,59 @@
+//! Text and files between two commands.
+
+use std::io::Write;
+
+use crate::support::Cluster;
+
+#[test]
+fn text_and_files_arrive_whole_under_new_names_despite_loss() {
+    let cluster = Cluster::start(1, 1);
+    let contents = Vec::from_iter((0..1_500_000_u32).map(|index| (index % 251) as u8));
+    cluster.write_file("memo.pdf", &contents);
+    cluster.write_file("empty", "");
+    std::fs::create_dir(cluster.get_path("inbox")).unwrap();
+    cluster.write_file("inbox/memo.pdf", "earlier");
+    let caller_flags = "--send-text héllo --send-file memo.pdf --send-file empty --loss-percent 10";
+    let (listener, mut caller) = cluster.start_call("--save-files inbox", caller_flags);
+    caller.assert_exit(0);
+    listener.wait_for_state("ended");
+    assert_eq!(listener.get_events("text")[0]["text"], "héllo");
+    assert_eq!(caller.get_events("delivered").len(), 3);
+    assert!(std::fs::read(cluster.get_path("inbox/2-memo.pdf")).unwrap() == contents);
+    assert_eq!([cluster.read_file("inbox/memo.pdf"), cluster.read_file("inbox/empty")], ["earlier", ""]);
+}
+
+#[test]
+fn declined_or_unusable_file_is_a_failure() {
+    let cluster = Cluster::start(1, 1);
+    cluster.write_file("memo.pdf", "text");
+    let (listener, mut caller) = cluster.start_call("", "--send-file memo.pdf");
+    caller.assert_exit(3);
+    caller.wait_for_stderr("declined");
+    assert_eq!(listener.get_events("file_failed")[0]["name"], "memo.pdf");
+
+    std::fs::File::create(cluster.get_path("large")).unwrap().set_len((1 << 30) + 1).unwrap();
+    for (flags, cause) in [
+        ("--send-file large", "larger than 1 GiB"),
+        ("--send-file missing", "cannot read it"),
+        ("--save-files missing", "--save-files"),
+        ("--text-input memo.pdf", "not a pipe"),
+    ] {
+        cluster.assert_failure(&format!("call dial source.invite {flags}"), 2, cause);
+    }
+}
+
+#[test]
+fn line_from_before_the_call_is_not_sent() {
+    let cluster = Cluster::start(1, 1);
+    cluster.run_command("invite create source --output source.invite");
+    nix::unistd::mkfifo(&cluster.get_path("lines"), nix::sys::stat::Mode::S_IRWXU).unwrap();
+    let listener = cluster.spawn_process("call listen --text-input lines");
+    let mut pipe = std::fs::File::options().write(true).open(cluster.get_path("lines")).unwrap();
+    writeln!(pipe, "early").unwrap();
+    listener.wait_for_stderr("no call is connected");
+    let caller = cluster.spawn_process("call dial source.invite --video-kbps 0");
+    listener.wait_for_state("connected");
+    writeln!(pipe, "in time\r").unwrap();
+    caller.wait_for_stderr("\"text\":\"in time\"");
+    assert_eq!(caller.get_events("text").len(), 1);
+}

@@ -1,0 +1,89 @@
+// Stock Firefox. Playwright drives only its own build, so Puppeteer supplies the part of its interface that `CallPage` uses.
+
+import { existsSync } from "node:fs";
+import { mkdtemp, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+
+import puppeteer from "puppeteer-core";
+
+import { findProgram } from "./browser.js";
+import { Process, TIMEOUT_MS, waitUntil } from "./cluster.js";
+
+/** @import { Browser } from "playwright-core" */
+/** @import { ElementHandle, Page } from "puppeteer-core" */
+
+/** @param {Page} page */
+function adaptPage(page) {
+  const findElement = async (/** @type {string} */ selector) =>
+    /** @type {ElementHandle<HTMLInputElement>} */ (await page.waitForSelector(selector));
+  const clickButton = async (/** @type {string} */ name) => {
+    const findButton = (/** @type {string} */ name) =>
+      [...document.querySelectorAll("button")].find(
+        (button) => button.innerText.trim() === name && button.checkVisibility(),
+      );
+    await /** @type {ElementHandle} */ (await page.waitForFunction(findButton, {}, name)).click();
+  };
+  /** @type {Record<string, (...args: any[]) => unknown>} */
+  const methods = {
+    addInitScript: (script) => page.evaluateOnNewDocument(script),
+    getAttribute: async (selector, name) =>
+      (await findElement(selector)).evaluate((element, name) => element.getAttribute(name), name),
+    innerText: async (selector) => (await findElement(selector)).evaluate((element) => element.innerText),
+    inputValue: async (selector) => (await findElement(selector)).evaluate((element) => element.value),
+    fill: async (selector, text) => (await findElement(selector)).type(text),
+    setInputFiles: async (selector, path) => (await findElement(selector)).uploadFile(path),
+    getByRole: (_role, { name }) => ({ click: () => clickButton(name) }),
+    waitForSelector: (selector) => page.waitForSelector(selector, { visible: true }),
+    viewportSize: () => page.viewport(),
+  };
+  return Object.assign(
+    {},
+    methods,
+    ...["close", "evaluate", "goto", "on", "screenshot", "setDefaultTimeout"].map((name) => ({
+      [name]: Reflect.get(page, name).bind(page),
+    })),
+  );
+}
+
+/**
+ * Starts the program in the variable FIREFOX, or else `firefox-esr` on the PATH. Its microphone gives a steady tone of
+ * `toneHz`, and its camera one changing color.
+ * @param {number} toneHz
+ */
+export async function launchFirefox(toneHz) {
+  // Without an audio device, Firefox runs no audio graph.
+  const directory = await mkdtemp(join(tmpdir(), "blindrelay-sound-"));
+  const socketPath = join(directory, "socket");
+  const modules = [
+    "-L",
+    "module-null-sink norewinds=1",
+    "-L",
+    `module-native-protocol-unix auth-anonymous=1 socket=${socketPath}`,
+  ];
+  const environment = [`HOME=${directory}`, `XDG_RUNTIME_DIR=${directory}`];
+  const soundServer = new Process(
+    "env",
+    [...environment, "pulseaudio", "-n", "--exit-idle-time=-1", ...modules],
+    directory,
+  );
+  await waitUntil(() => existsSync(socketPath), Boolean);
+  const browser = await puppeteer.launch({
+    env: { ...process.env, PULSE_SERVER: `unix:${socketPath}` },
+    browser: "firefox",
+    executablePath: findProgram("firefox-esr", "FIREFOX"),
+    acceptInsecureCerts: true,
+    timeout: TIMEOUT_MS,
+    extraPrefsFirefox: {
+      "media.navigator.streams.fake": true,
+      "media.navigator.permission.disabled": true,
+      "media.navigator.audio.fake_frequency": toneHz,
+    },
+  });
+  const close = async () => {
+    await Promise.all([browser.close(), soundServer.stopProcess()]);
+    await rm(directory, { recursive: true });
+  };
+  const adapter = { newPage: async () => adaptPage(await browser.newPage()), close };
+  return /** @type {Browser} */ (adapter);
+}
