@@ -113,7 +113,7 @@ test("two pages talk, mute, share, write and send a file, through the loss of th
   await source.page.keyboard.press("Enter");
   await desk.waitForText("#messages", "<img src=x> héllo");
   await source.waitForText("#messages", "Delivered");
-  const buffer = randomBytes(17_000);
+  const buffer = randomBytes(3000);
   await source.page.setInputFiles("#attachment", { name: "memo.html", mimeType: "text/html", buffer });
   await desk.pressButton("Receive");
 

@@ -1,7 +1,9 @@
 //! Reliable frames arrive once and in order, or their sender learns that they may not have.
 
 use blindrelay_client::node::driver::accepts_input;
-use blindrelay_client::{Bytes, CallEvent, Frame, LinkProfile, OutgoingFrame, Track, TransferId, TransferProgress};
+use blindrelay_client::{
+    Bytes, CallEvent, Frame, LinkProfile, OutgoingFrame, ReceivedFrame, Track, TransferId, TransferProgress,
+};
 use blindrelay_proto::Entropy;
 
 use crate::network::{LISTENER, Network};
@@ -190,4 +192,59 @@ fn data_and_live_frames_keep_the_order_of_the_sender() {
         assert_eq!(frames.iter().filter(|(track, _)| *track == Track::Data).count(), 300, "outage_ms {outage_ms}");
         assert!(outage_ms > 0 || frames.len() == 900, "seed {seed}: only {} frames arrive", frames.len());
     }
+}
+
+/// Sends audio both ways for 30 s, and an endless transfer from a caller behind `link`. Returns the transfer's kbit/s, the
+/// number of lost audio frames, and the delay in ms within which 99% of the others arrive.
+fn measure_transfer_beside_audio(link: LinkProfile, seed: u64) -> [usize; 3] {
+    const FRAME_COUNT: usize = 1500;
+    let mut network = connect_caller(link, seed);
+    let (mut received_length, mut delays_ms) = (0, Vec::new());
+    for index in 0..FRAME_COUNT + 100 {
+        for party in network.parties.iter_mut().filter(|_| index < FRAME_COUNT) {
+            party
+                .node
+                .node_mut()
+                .send_frame(network.now, Frame { track: Track::Audio, ..create_frame(index, 80) })
+                .unwrap();
+        }
+        let caller = network.parties[CALLER].node.node_mut();
+        while caller.get_transfer_progress().pending_count < 200
+            && caller.send_reliable_frame(network.now, TransferId(1), create_frame(0, 2000)).is_ok()
+        {}
+        network.run_for(20);
+        for event in network.events[LISTENER].drain(..) {
+            match event {
+                CallEvent::TransferFrame { frame, .. } if index < FRAME_COUNT => {
+                    received_length += frame.frame.payload.len()
+                }
+                CallEvent::Frame(ReceivedFrame { frame, .. }) => {
+                    delays_ms.push(20 * (index + 1 - usize::from_le_bytes(*frame.payload.first_chunk().unwrap())));
+                }
+                _ => {}
+            }
+        }
+    }
+    delays_ms.sort();
+    [8 * received_length / (20 * FRAME_COUNT), FRAME_COUNT - delays_ms.len(), delays_ms[delays_ms.len() * 99 / 100]]
+}
+
+fn check_transfer_under_jitter(jitter_ms: f64) {
+    for seed in 0..3 {
+        let link = LinkProfile { bandwidth_kbps: 2000.0, rtt_ms: 40.0, jitter_ms, ..LinkProfile::default() };
+        let [rate_kbps, lost_count, delay_ms] = measure_transfer_beside_audio(link, seed);
+        assert!(lost_count == 0 && delay_ms <= 400, "seed {seed}: lost_count {lost_count}, delay_ms {delay_ms}");
+        assert!(rate_kbps >= 100, "seed {seed}: the transfer gets only {rate_kbps} kbit/s");
+    }
+}
+
+#[test]
+fn transfer_beside_audio_does_not_take_jitter_for_a_queue() {
+    check_transfer_under_jitter(60.0);
+}
+
+#[test]
+#[should_panic(expected = "the transfer gets only")]
+fn transfer_beside_audio_keeps_its_rate_under_heavy_jitter() {
+    check_transfer_under_jitter(150.0);
 }

@@ -29,6 +29,9 @@ const MIN_RATE: f64 = 250.0;
 /// The rate grows while the queue delay is below the first of these, and is halved above the second.
 const LOW_QUEUE_DELAY: Duration = Duration::from_millis(40);
 const HIGH_QUEUE_DELAY: Duration = Duration::from_millis(70);
+/// This multiple of the jitter is no queue delay. A lower rate would not remove it. One round trip adds at most `MAX_JITTER`.
+const JITTER_FACTOR: u32 = 2;
+const MAX_JITTER: Duration = Duration::from_millis(300);
 /// A receipt raises the rate by a share that starts at `GROWTH_STEP` after a queue, and rises by as much up to `MAX_GROWTH`.
 const GROWTH_STEP: f64 = 0.03;
 const MAX_GROWTH: f64 = 0.2;
@@ -43,6 +46,9 @@ pub struct SendWindow {
     confirmations: VecDeque<(Instant, usize)>,
     /// The lowest round trip of a segment, and when it was measured.
     lowest_round_trip: Option<(Duration, Instant)>,
+    /// The previous round trip, and the smoothed difference between consecutive ones, as in RFC 3550.
+    last_round_trip: Option<Duration>,
+    jitter: Duration,
     live_end: Instant,
     /// `None` stands for `INITIAL_RATE`.
     rate: Option<f64>,
@@ -100,7 +106,10 @@ impl SendWindow {
 
     fn update_rate(&mut self, now: Instant, round_trip: Duration) {
         let is_rate_limited = std::mem::take(&mut self.is_rate_limited);
-        let queue_delay = round_trip.saturating_sub(self.get_round_trip());
+        let difference = self.last_round_trip.replace(round_trip).unwrap_or(round_trip).abs_diff(round_trip);
+        self.jitter = (self.jitter * 7 + difference.min(MAX_JITTER)) / 8;
+        let added_delay = round_trip.saturating_sub(self.get_round_trip());
+        let queue_delay = added_delay.saturating_sub(self.jitter * JITTER_FACTOR);
         if queue_delay >= LOW_QUEUE_DELAY {
             self.growth = Some(0.0);
         }
@@ -109,6 +118,8 @@ impl SendWindow {
             self.last_decrease = Some(now);
         } else if queue_delay < LOW_QUEUE_DELAY && is_rate_limited {
             let growth = self.growth.map_or(MAX_GROWTH, |growth| MAX_GROWTH.min(growth + GROWTH_STEP));
+            // What passes for jitter may be the start of a queue.
+            let growth = if added_delay < LOW_QUEUE_DELAY { growth } else { GROWTH_STEP };
             self.growth = Some(growth);
             self.rate = Some(self.get_rate() * (1.0 + growth));
         }
