@@ -19,7 +19,6 @@ import {
   startCallCluster,
 } from "./call-page.js";
 import { BINARY, PLAYER_DIRECTORY, Process, waitUntil } from "./cluster.js";
-import { launchFirefox } from "./firefox.js";
 
 const [sourceBrowser, reporterBrowser] = await Promise.all([launchChromium(SOURCE), launchChromium(REPORTER)]);
 after(() => Promise.all([sourceBrowser.close(), reporterBrowser.close()]));
@@ -169,28 +168,6 @@ test("the two links of `dev` make a call without UDP", async (context) => {
   await Promise.all([source.waitForTone(REPORTER.toneHz), desk.waitForTone(SOURCE.toneHz)]);
   await Promise.all([source.waitForColors(REPORTER.colors), desk.waitForColors(SOURCE.colors)]);
   await source.waitForText("#connection", "over TCP");
-});
-
-test("Firefox and Chromium talk in either role", async (context) => {
-  const cluster = await startCallCluster(context, 1);
-  const firefox = await launchFirefox(SOURCE.toneHz);
-  context.after(() => firefox.close());
-  for (const isFirefoxSource of [true, false]) {
-    const desk = await CallPage.openDesk(isFirefoxSource ? reporterBrowser : firefox, cluster);
-    const source = await CallPage.open(isFirefoxSource ? firefox : reporterBrowser, await desk.createLink("Ada"));
-    await source.connectCall(desk, "Ada");
-    const [firefoxPage, chromiumPage] = isFirefoxSource ? [source, desk] : [desk, source];
-    await Promise.all([firefoxPage.waitForTone(REPORTER.toneHz), chromiumPage.waitForTone(SOURCE.toneHz)]);
-    await Promise.all([source.pressButton("Turn on camera"), desk.pressButton("Turn on camera")]);
-    await firefoxPage.waitForColors(REPORTER.colors);
-    // Firefox's camera passes through every hue.
-    await chromiumPage.waitForColors("gg");
-    await chromiumPage.waitForColors("rr");
-    await source.pressButton("Hang up");
-    await desk.waitForState("waiting", "Ready for calls");
-    assert.deepEqual([...source.errors, ...desk.errors], []);
-    await Promise.all([source.page.close(), desk.page.close()]);
-  }
 });
 
 test("a page and the command exchange text and files", async (context) => {

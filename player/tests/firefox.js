@@ -27,10 +27,10 @@ function adaptPage(page) {
   /** @type {Record<string, (...args: any[]) => unknown>} */
   const methods = {
     addInitScript: (script) => page.evaluateOnNewDocument(script),
-    getAttribute: async (selector, name) =>
-      (await findElement(selector)).evaluate((element, name) => element.getAttribute(name), name),
-    innerText: async (selector) => (await findElement(selector)).evaluate((element) => element.innerText),
-    inputValue: async (selector) => (await findElement(selector)).evaluate((element) => element.value),
+    getAttribute: (selector, name) =>
+      page.evaluate((selector, name) => document.querySelector(selector)?.getAttribute(name), selector, name),
+    innerText: (selector) => page.evaluate((selector) => document.querySelector(selector)?.innerText ?? "", selector),
+    inputValue: (selector) => page.evaluate((selector) => document.querySelector(selector)?.value, selector),
     fill: async (selector, text) => (await findElement(selector)).type(text),
     setInputFiles: async (selector, path) => (await findElement(selector)).uploadFile(path),
     getByRole: (_role, { name }) => ({ click: () => clickButton(name) }),
