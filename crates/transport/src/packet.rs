@@ -21,6 +21,8 @@ pub const SYMBOL_HEADER_LENGTH: usize = 4;
 pub const SYMBOL_OVERHEAD: usize = DATA_OVERHEAD + SYMBOL_HEADER_LENGTH;
 /// The longest datagram until the path has carried a longer one. It fits an MTU of 1,000 with IPv6.
 pub const BASE_DATAGRAM_LENGTH: usize = 952;
+/// The longest datagram after that. It fits an MTU of 1,500 with IPv6 even inside a QUIC packet to a browser.
+pub const LONG_DATAGRAM_LENGTH: usize = 1420;
 pub const MAX_REQUEST_COUNT: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::FromRepr)]

@@ -6,12 +6,11 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use blindrelay_erasure::{MAX_REPAIR_COUNT, MAX_SOURCE_COUNT, encode_repair};
-use blindrelay_proto::node::MAX_DATAGRAM_LENGTH;
 use blindrelay_proto::{DecodeError, codec};
 use bytes::Bytes;
 use smallvec::SmallVec;
 
-use crate::packet::{BASE_DATAGRAM_LENGTH, SYMBOL_OVERHEAD, SymbolHeader};
+use crate::packet::{BASE_DATAGRAM_LENGTH, LONG_DATAGRAM_LENGTH, SYMBOL_OVERHEAD, SymbolHeader};
 
 /// The most messages in a batch. Each costs its receiver an event, however short it is.
 pub const MAX_BATCH_MESSAGE_COUNT: usize = 4096;
@@ -30,7 +29,7 @@ pub struct BatchShape {
 
 impl BatchShape {
     pub(crate) fn get_max_datagram_length(self) -> usize {
-        if self.has_long_datagrams { MAX_DATAGRAM_LENGTH } else { BASE_DATAGRAM_LENGTH }
+        if self.has_long_datagrams { LONG_DATAGRAM_LENGTH } else { BASE_DATAGRAM_LENGTH }
     }
 
     /// Returns the simplest shape that cuts a batch of at least `length` bytes as this one does.

@@ -3,7 +3,6 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use blindrelay_proto::node::MAX_DATAGRAM_LENGTH;
 use blindrelay_proto::timeouts::{MAX_ROUND_TRIP, REPORT_INTERVAL};
 use blindrelay_proto::{Counters, Entropy, Instant, codec};
 use bytes::Bytes;
@@ -13,7 +12,9 @@ use super::{LONG_RTT, Link, MAX_REQUEST_CREDIT, QueuedPacket};
 use crate::DropReason;
 use crate::congestion::{ArrivedPacket, Vote};
 use crate::flow::{Flow, ReceiveLimits, RepairPolicy, RequestTiming, WINDOW_BLOCK_COUNT};
-use crate::packet::{BodyType, Feedback, Preamble, Signal, SymbolHeader, subtract_timestamps, to_timestamp};
+use crate::packet::{
+    BodyType, Feedback, LONG_DATAGRAM_LENGTH, Preamble, Signal, SymbolHeader, subtract_timestamps, to_timestamp,
+};
 
 /// How long an acknowledgement waits for the rest of the burst, or for a packet that can carry it.
 const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(10);
@@ -105,7 +106,7 @@ impl Link {
         match preamble.body_type {
             BodyType::Datagram => deliver(Delivery::Datagram(Bytes::copy_from_slice(body))),
             BodyType::Signal | BodyType::Extension => counters.increment(DropReason::UnknownPacketBody),
-            _ if length == MAX_DATAGRAM_LENGTH => self.arrivals.record_size_probe(),
+            _ if length == LONG_DATAGRAM_LENGTH => self.arrivals.record_size_probe(),
             _ => {}
         }
         Ok(())

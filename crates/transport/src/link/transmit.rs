@@ -3,7 +3,6 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use blindrelay_proto::node::MAX_DATAGRAM_LENGTH;
 use blindrelay_proto::timeouts::{MAX_SEND_INTERVAL, PING_INTERVAL, REPORT_TIMEOUT};
 use blindrelay_proto::{Counters, Instant, Outbox, codec};
 
@@ -12,7 +11,8 @@ use super::{BURST_ALLOWANCE, Delivery, Link, QueuedPacket};
 use crate::cipher::SealingWriter;
 use crate::flow::{Flow, WINDOW_BLOCK_COUNT};
 use crate::packet::{
-    BASE_DATAGRAM_LENGTH, BodyType, BurstHalf, DATA_OVERHEAD, Feedback, Preamble, Signal, to_timestamp,
+    BASE_DATAGRAM_LENGTH, BodyType, BurstHalf, DATA_OVERHEAD, Feedback, LONG_DATAGRAM_LENGTH, Preamble, Signal,
+    to_timestamp,
 };
 
 /// A responder pings along with its bursts after this much silence, which is more than the interval of reports.
@@ -32,7 +32,7 @@ const FEEDBACK_REFRESH_INTERVAL: Duration = Duration::from_millis(700);
 /// Nothing acknowledges a close, so it is sent this many times.
 const CLOSE_COPY_COUNT: usize = 3;
 const MAX_SIGNAL_LENGTH: usize = 16;
-static PADDING: [u8; MAX_DATAGRAM_LENGTH] = [0; MAX_DATAGRAM_LENGTH];
+static PADDING: [u8; LONG_DATAGRAM_LENGTH] = [0; LONG_DATAGRAM_LENGTH];
 
 /// Seals packets into the outbox.
 struct PacketWriter<'a> {
