@@ -97,7 +97,8 @@ export class AudioTrack {
       return undefined;
     }
     const renderedTime = context.currentTime * 1000;
-    const audibleTime = Math.min(contextTime * 1000 + now - performanceTime, renderedTime);
+    // WebKitGTK states a `performanceTime` that runs ahead at twice the speed, which would stop the picture.
+    const audibleTime = Math.min(contextTime * 1000 + Math.max(now - performanceTime, 0), renderedTime);
     for (let packet = this.#queue[0]; packet; packet = this.#queue[0]) {
       const dueTime = audibleTime + packet.time - position;
       if (dueTime > renderedTime + LOOKAHEAD_MS) {

@@ -3,7 +3,14 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { FakeVideoDecoder, PACKET_DURATION_MS, Simulation, createPacket, createPicture } from "./simulation.js";
+import {
+  FakeAudioContext,
+  FakeVideoDecoder,
+  PACKET_DURATION_MS,
+  Simulation,
+  createPacket,
+  createPicture,
+} from "./simulation.js";
 
 /** @import { VideoEvent } from "../src/messages.js" */
 
@@ -43,6 +50,13 @@ function playTracks({ changeMs, audioOffsetMs = 0, videoOffsetMs = 0, channelCou
 function findMaxGap(times) {
   return Math.max(...[...times, DURATION_MS].map((time, index) => time - (times[index - 1] ?? 0)));
 }
+
+test("the picture follows the sound although WebKitGTK's output timestamps lie in the future", (context) => {
+  const getTimestamp = () => ({ contextTime: performance.now() / 1000, performanceTime: 2 * performance.now() });
+  context.mock.method(FakeAudioContext.prototype, "getOutputTimestamp", getTimestamp);
+  const gapMs = findMaxGap(playTracks({ changeMs: 0 }).pictures.map(({ drawMs }) => drawMs));
+  assert.ok(gapMs < 500, `the video has a gap of ${gapMs} ms`);
+});
 
 test("both tracks keep playing if their timestamps are unrelated or jump", () => {
   const offsetsMs = [-3_600_000, -22_000, 22_000, 3_600_000];

@@ -26,10 +26,12 @@ class FakeAudioDecoder {
   configure() {}
 }
 
-class FakeAudioContext {
+export class FakeAudioContext {
   state = "running";
   sampleRate = 48_000;
-  getOutputTimestamp = () => ({ contextTime: this.currentTime, performanceTime: performance.now() });
+  getOutputTimestamp() {
+    return { contextTime: this.currentTime, performanceTime: performance.now() };
+  }
   get currentTime() {
     return performance.now() / 1000;
   }
