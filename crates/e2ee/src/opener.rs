@@ -47,6 +47,8 @@ pub struct FrameOpener {
     pub gaps: GapCounter,
     /// In a call, when the own timestamps were 0. The peer's frames echo them.
     pub echo_origin: Option<Instant>,
+    /// When this side sealed the newest frame that the peer has echoed.
+    pub echoed_time: Instant,
     /// The greatest timestamp of an authentic frame, even a stale one.
     pub newest_timestamp_ms: Option<u64>,
     /// Those of the last accepted frame.
@@ -75,6 +77,7 @@ impl FrameOpener {
             anchor,
             gaps: GapCounter::default(),
             echo_origin: None,
+            echoed_time: Instant::ZERO,
             newest_timestamp_ms: None,
             trailer: Trailer::default(),
             age: Duration::ZERO,
@@ -256,7 +259,8 @@ impl FrameOpener {
         if let Some(origin) = self.echo_origin.filter(|_| trailer.echo_offset_ms != 0)
             && let Some(echoed_ms) = header.timestamp_ms.checked_sub_signed(trailer.echo_offset_ms)
         {
-            self.record_answer(now, origin + Duration::from_millis(echoed_ms), header.timestamp_ms);
+            self.echoed_time = origin + Duration::from_millis(echoed_ms);
+            self.record_answer(now, self.echoed_time, header.timestamp_ms);
         }
         let now = now + age;
         if !self.anchor.check_freshness(now, header.timestamp_ms) || was_suspended {

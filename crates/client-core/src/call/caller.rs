@@ -79,7 +79,7 @@ impl Caller {
             let is_usable = healthy_links.contains(&path.link) || !connection.selector.is_proven(path.link);
             if is_usable && path.presence == Presence::Direct && !path.is_bridged && path.answer_deadline <= now.instant
             {
-                path.answer_deadline = get_answer_deadline(now.instant, path.link, connection);
+                path.answer_deadline = get_answer_deadline(now.instant, path.link, session, connection);
                 session.propose_path(now, path.route.clone(), path.create_proposal(false));
             }
         }
@@ -101,7 +101,7 @@ fn request_transit(
         return;
     }
     for path in paths.iter_mut().filter(|path| is_standby(path.link) && path.answer_deadline <= now.instant) {
-        path.answer_deadline = get_answer_deadline(now.instant, path.link, connection);
+        path.answer_deadline = get_answer_deadline(now.instant, path.link, session, connection);
         // The reporter ignores this proposal at any other relay than `path.relay`, so the current bridge stays.
         session.propose_path(now, path.route.clone(), PathProposal { relay: Some(path.relay), is_selected: false });
     }

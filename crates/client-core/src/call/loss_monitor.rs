@@ -59,7 +59,8 @@ impl LossMonitor {
 
     pub fn record_gap(&mut self, now: Instant, frame_count: u64) {
         for deficit in self.deficits.iter_mut().filter(|_| now >= self.counts_from) {
-            let added = frame_count.saturating_mul(deficit.missing_weight);
+            // One long gap is an outage that has ended, so it raises no suspicion by itself.
+            let added = frame_count.saturating_mul(deficit.missing_weight).min(deficit.limit * 3 / 4);
             // A deficit falls below its limit soon after the loss has ended.
             deficit.value = deficit.value.saturating_add(added).min(deficit.limit + deficit.limit / 16);
         }

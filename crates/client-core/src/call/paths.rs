@@ -16,10 +16,10 @@ use super::loss_monitor::LossMonitor;
 use super::standby_probe::StandbyProbe;
 use crate::relay_connection::RelayConnection;
 
-/// The peer's next message may be late by this much plus two round trips to the relay, which covers its repair.
+/// The peer's next message may be late by this much plus the time of a repair on either party's link.
 /// A failed link is noticed much sooner by the party at its end, which then asks the other to follow.
 const SILENCE_MARGIN: Duration = Duration::from_millis(350);
-/// The answer to a proposal may take this long plus three round trips to the relay.
+/// The answer to a proposal may take this long plus a round trip to the relay and the time of a repair.
 const ANSWER_MARGIN: Duration = Duration::from_millis(450);
 /// The standby often fails with the current relay, and that shows only later. So a failure adds a link at once.
 const SEARCH_DURATION: Duration = Duration::from_millis(1500);
@@ -190,7 +190,7 @@ impl PathSet {
         })
     }
 
-    pub fn select_link(&mut self, now: Instant, link: LinkId, connection: &mut RelayConnection) {
+    pub fn select_link(&mut self, now: Instant, link: LinkId, session: &CallSession, connection: &mut RelayConnection) {
         if self.current != Some(link) {
             self.loss_monitor.restart(now);
         }
@@ -198,14 +198,7 @@ impl PathSet {
         self.selected_at = now;
         connection.selector.pin(Some(link));
         if let Some(path) = self.get_mut(link) {
-            path.answer_deadline = get_answer_deadline(now, link, connection);
-        }
-    }
-
-    /// Extends the current path's `answer_deadline` to cover a peer whose link has `MAX_ROUND_TRIP`.
-    pub fn extend_answer_deadline(&mut self, now: Instant) {
-        if let Some(path) = self.current.and_then(|link| self.get_mut(link)) {
-            path.answer_deadline = path.answer_deadline.max(now + ANSWER_MARGIN + MAX_ROUND_TRIP);
+            path.answer_deadline = get_answer_deadline(now, link, session, connection);
         }
     }
 
@@ -281,7 +274,7 @@ impl PathSet {
     pub fn get_failure_time(&self, session: &CallSession, connection: &RelayConnection) -> Option<Instant> {
         let path = self.get_current()?;
         if let Some(last_answer) = session.get_last_answer() {
-            return Some(get_answer_deadline(last_answer, path.link, connection).max(path.answer_deadline));
+            return Some(get_answer_deadline(last_answer, path.link, session, connection).max(path.answer_deadline));
         }
         let Some(last_heard) = session.get_last_heard().filter(|_| path.is_bridged) else {
             return Some(path.answer_deadline);
@@ -289,7 +282,7 @@ impl PathSet {
         let silence_time = last_heard.min(path.last_arrival)
             + KEEP_ALIVE_INTERVAL
             + SILENCE_MARGIN
-            + get_round_trip(path.link, connection) * 2;
+            + get_repair_duration(path.link, session, connection);
         Some(silence_time.max(path.answer_deadline))
     }
 
@@ -361,7 +354,12 @@ fn get_round_trip(link: LinkId, connection: &RelayConnection) -> Duration {
     connection.endpoint.get_status(link).map_or(Duration::ZERO, |status| status.rtt)
 }
 
+/// Returns the round trip to the peer through `link`. The peer's link counts as at least as long as the own one.
+fn get_repair_duration(link: LinkId, session: &CallSession, connection: &RelayConnection) -> Duration {
+    (get_round_trip(link, connection) * 2).max(session.get_round_trip().min(MAX_ROUND_TRIP * 2))
+}
+
 /// Returns until when the answer to a proposal that is sent on `link` at `now` is expected.
-pub fn get_answer_deadline(now: Instant, link: LinkId, connection: &RelayConnection) -> Instant {
-    now + ANSWER_MARGIN + get_round_trip(link, connection) * 3
+pub fn get_answer_deadline(now: Instant, link: LinkId, session: &CallSession, connection: &RelayConnection) -> Instant {
+    now + ANSWER_MARGIN + get_round_trip(link, connection) + get_repair_duration(link, session, connection)
 }

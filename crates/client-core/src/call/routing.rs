@@ -149,11 +149,7 @@ impl CallNode {
 
     /// Sends on the path at `link`, and asks the peer to follow.
     pub(super) fn select_path(&mut self, now: Now, link: LinkId) {
-        self.paths.select_link(now.instant, link, &mut self.connection);
-        // The replay after a drain covers a longer wait, whereas a second move before a distant peer's answer loses frames.
-        if self.sender.get_recent_drain_time(now.instant).is_some() {
-            self.paths.extend_answer_deadline(now.instant);
-        }
+        self.paths.select_link(now.instant, link, &self.session, &mut self.connection);
         if let Some(path) = self.paths.get_current() {
             self.session.propose_path(now, path.route.clone(), path.create_proposal(true));
             // A peer that is idle would not be heard on the new path in time.
@@ -175,7 +171,7 @@ impl CallNode {
         }
         if proposal.is_selected {
             self.paths.record_move(now.instant, link, &self.connection);
-            self.paths.select_link(now.instant, link, &mut self.connection);
+            self.paths.select_link(now.instant, link, &self.session, &mut self.connection);
             self.session.set_route(route);
         }
     }
@@ -211,7 +207,7 @@ impl CallNode {
             record_path_change(FailoverReason::MissingLayer, &mut self.connection);
             self.select_path(now, link);
         }
-        self.sender.set_proven_link(now.instant, link);
+        self.sender.set_proven_link(now.instant, link, &self.session);
         self.events.push_back(CallEvent::KeyframeRequested);
     }
 
@@ -220,14 +216,14 @@ impl CallNode {
     fn is_proposal_expected(&self, now: Instant) -> bool {
         let Some(path) = self.paths.get_current().filter(|path| path.is_bridged) else { return false };
         let Some(drain_time) = self.connection.selector.get_drain_time(path.link) else { return false };
-        now < get_answer_deadline(drain_time, path.link, &self.connection)
+        now < get_answer_deadline(drain_time, path.link, &self.session, &self.connection)
             && Some(now) < self.paths.get_failure_time(&self.session, &self.connection)
     }
 
     /// Leaves a failed path, and directs the media to the current one.
     pub(super) fn advance_paths(&mut self, now: Now) {
         let is_source = matches!(self.role, Role::Caller(_));
-        self.sender.record_link_state(&self.connection);
+        self.sender.record_drain(now.instant, &self.connection);
         if (is_source || (self.session.has_call() && !self.is_proposal_expected(now.instant)))
             && let Some(link) = self.paths.find_replacement(now.instant, is_source, &self.session, &mut self.connection)
         {
@@ -258,9 +254,9 @@ impl CallNode {
         let link = self.paths.get_current().filter(|path| path.is_bridged).map(|path| path.link);
         // The relay holds the bundles that precede its bridge only briefly, so the first ones of a session wait for it.
         // So do those after a drain, whose replay must start anew with each bridge.
-        let can_send_early = self.sender.has_had_link() && self.sender.get_recent_drain_time(now.instant).is_none();
+        let can_send_early = self.sender.has_had_link() && !self.sender.is_move_planned(now.instant);
         let early_link = self.paths.get_current().filter(|_| can_send_early).map(|path| path.link);
-        self.sender.set_link(now.instant, link.or(early_link), self.last_frame, &self.connection);
+        self.sender.set_link(now.instant, link.or(early_link), self.last_frame, &self.session, &self.connection);
         if let Some(address) = self.connection.get_address(link).filter(|address| self.relay != Some(*address)) {
             self.relay = Some(address);
             self.session.record_path_change();

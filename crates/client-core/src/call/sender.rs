@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use blindrelay_e2ee::{CallSession, KEEP_ALIVE_INTERVAL};
 use blindrelay_proto::time::find_earliest;
-use blindrelay_proto::timeouts::{MAX_RESUME_DURATION, MAX_ROUND_TRIP};
+use blindrelay_proto::timeouts::MAX_RESUME_DURATION;
 use blindrelay_proto::{Instant, StreamId, Track};
 use blindrelay_session::message::Start;
 use blindrelay_session::{Fanout, KeyframeRequests, RenditionRequest};
@@ -24,23 +24,18 @@ const MAX_RELAY_INTERVAL: Duration = Duration::from_millis(120);
 const JITTER_MARGIN: Duration = Duration::from_millis(30);
 /// An audio frame closes a bundle that is due within this time, which is just below the interval of audio frames.
 const AUDIO_MARGIN: Duration = Duration::from_millis(15);
-/// A new path repeats the frames since the peer's last one, and those of this time before it.
+/// A feed that is restarted on the same link repeats the frames of this time.
 const REPLAY_MARGIN: Duration = Duration::from_millis(150);
-/// The part of `REPLAY_MARGIN` that is for the round trip to the relay. The rest covers two bundles.
-const COVERED_ROUND_TRIP: Duration = Duration::from_millis(60);
-/// A longer replay would delay the live frames, so only the newest bundle is repeated then.
+/// A failover repeats the frames of at most this time plus the round trip to the peer. A longer replay would delay the
+/// live frames, so only the newest bundle is repeated then.
 const MAX_REPLAY_DURATION: Duration = Duration::from_millis(550);
-/// After this long without a frame the peer is idle, and its last frame does not date a failure.
-const IDLE_DURATION: Duration = Duration::from_secs(2);
 /// An idle link with a longer queue shares a bottleneck with the current one.
 const MAX_STANDBY_QUEUE_DELAY: Duration = Duration::from_millis(60);
 const REPEAT_INTERVAL: Duration = Duration::from_millis(200);
 /// A probe can take many seconds, so the video of this first period of a session starts without one.
 const FIRST_PICTURE_DURATION: Duration = Duration::from_secs(2);
-/// The first path of a session gets all frames that can still arrive fresh.
-const MAX_FIRST_REPLAY_DURATION: Duration = Duration::from_secs(2);
-/// For this long after its relay has announced a drain, a party repeats all frames since then on each new path.
-const DRAIN_REPLAY_DURATION: Duration = Duration::from_millis(1500);
+/// The first path of a session, and a planned move, get all frames that can still arrive fresh.
+const MAX_FRESH_DURATION: Duration = Duration::from_secs(2);
 /// A segment closes a bundle of this many bytes. A bundle is confirmed as a whole, so a long one would hide the path's rate.
 const MIN_SEGMENT_BUNDLE_LENGTH: usize = 1000;
 
@@ -54,10 +49,10 @@ pub struct MediaSender {
     /// The media bytes per second that both links carry, once the relay has reported on the other party's.
     path_rate: Option<f64>,
     link: Option<LinkId>,
-    /// The lowest round trip of `link`, or of the previous link while there is none.
-    base_rtt: Duration,
-    /// When a relay that carried the media last announced a drain.
+    /// When a draining relay last carried the media.
     drain_time: Option<Instant>,
+    /// Whether the feed of the previous link carried the video to its end.
+    was_complete: bool,
     /// When the session first had a link.
     start_time: Option<Instant>,
     next_repeat: Option<Instant>,
@@ -82,8 +77,8 @@ impl MediaSender {
             max_audio_length: 0,
             path_rate: None,
             link: None,
-            base_rtt: Duration::ZERO,
             drain_time: None,
+            was_complete: true,
             start_time: None,
             next_repeat: None,
             next_keep_alive: None,
@@ -163,6 +158,7 @@ impl MediaSender {
 
     fn replace_link(&mut self, link: Option<LinkId>) {
         if let Some(previous) = std::mem::replace(&mut self.link, link) {
+            self.was_complete = self.outgoing.fanout.is_complete(previous);
             self.outgoing.fanout.unsubscribe(previous);
         }
         self.is_video_refused = false;
@@ -183,64 +179,70 @@ impl MediaSender {
         !is_refused
     }
 
-    /// Updates `base_rtt` and `drain_time` from `link`, which may be closed before the next replay.
-    pub fn record_link_state(&mut self, connection: &RelayConnection) {
-        let Some(link) = self.link else { return };
-        self.drain_time = self.drain_time.max(connection.selector.get_drain_time(link));
-        if let Some(status) = connection.endpoint.get_status(link) {
-            self.base_rtt = status.base_rtt.min(MAX_ROUND_TRIP);
+    /// Records whether the relay at `link` drains. The link may be closed before the next replay.
+    pub fn record_drain(&mut self, now: Instant, connection: &RelayConnection) {
+        if self.link.is_some_and(|link| connection.selector.is_draining(link)) {
+            self.drain_time = Some(now);
         }
     }
 
-    /// Returns `drain_time` if it is within `DRAIN_REPLAY_DURATION` of `now`.
-    pub fn get_recent_drain_time(&self, now: Instant) -> Option<Instant> {
-        self.drain_time.filter(|time| now < *time + DRAIN_REPLAY_DURATION)
+    /// Returns whether the peer may still lack fresh frames that were sent to a draining relay.
+    pub fn is_move_planned(&self, now: Instant) -> bool {
+        self.drain_time.is_some_and(|time| now < time + MAX_FRESH_DURATION)
     }
 
-    /// Sends on `link` from now on. The previous link failed at about the peer's `last_frame` in both directions.
-    pub fn set_link(&mut self, now: Instant, link: Option<LinkId>, last_frame: Instant, connection: &RelayConnection) {
+    /// Sends on `link` from now on, starting with the frames that the peer has not confirmed. Its `last_frame` shows
+    /// whether it confirms them only with keep-alives.
+    pub fn set_link(
+        &mut self,
+        now: Instant,
+        link: Option<LinkId>,
+        last_frame: Instant,
+        session: &CallSession,
+        connection: &RelayConnection,
+    ) {
         if link == self.link {
             return;
         }
         self.replace_link(link);
-        if let Some(link) = link {
-            // What a party sent in the round trip before it could know of the failure is lost too.
-            let round_trip = connection.endpoint.get_status(link).map_or(Duration::ZERO, |status| status.rtt);
-            // A replay on a shorter path also overtakes the frames that are in flight on the previous one.
-            let added_margin = round_trip.max(self.base_rtt).saturating_sub(COVERED_ROUND_TRIP);
-            let age = match now - last_frame + REPLAY_MARGIN {
-                _ if self.start_time.is_none() => MAX_FIRST_REPLAY_DURATION,
-                age if age <= MAX_REPLAY_DURATION => age + added_margin,
-                age if age >= IDLE_DURATION => MAX_REPLAY_DURATION + added_margin,
-                _ => MIN_BUNDLE_INTERVAL,
-            };
-            let drain_age = self.get_recent_drain_time(now).map(|time| now - time + REPLAY_MARGIN + added_margin);
-            let age = age.max(drain_age.unwrap_or_default());
-            let start = Start::Recent(age.as_millis() as u16);
-            // If a party's own link is the bottleneck, video on the new path would overflow it and delay the audio.
-            let is_narrow = self.is_too_narrow(link, connection) || self.get_shortfall().is_some();
-            self.start_time.get_or_insert(now);
-            if is_narrow && !self.is_starting(now) {
-                self.outgoing.fanout.subscribe_with_probing(
-                    now,
-                    link,
-                    Start::Recent(MIN_BUNDLE_INTERVAL.as_millis() as u16),
-                );
-            } else {
-                self.outgoing.fanout.subscribe(now, link, start);
-            }
+        let Some(link) = link else { return };
+        let is_peer_idle = now >= last_frame + MAX_FRESH_DURATION;
+        let receipt_interval = if is_peer_idle { KEEP_ALIVE_INTERVAL } else { Duration::ZERO };
+        // If a party's own link is the bottleneck, video on the new path would overflow it and delay the audio.
+        let is_narrow = match self.is_move_planned(now) {
+            _ if self.is_starting(now) => false,
+            true => !self.was_complete,
+            false => self.is_too_narrow(link, connection) || self.get_shortfall().is_some(),
+        };
+        let age = match session.get_unconfirmed_time().map_or(Duration::ZERO, |time| now - time) {
+            _ if self.start_time.is_none() => MAX_FRESH_DURATION,
+            age if self.is_move_planned(now) => age.min(MAX_FRESH_DURATION),
+            age if !is_narrow && age <= MAX_REPLAY_DURATION + receipt_interval + session.get_round_trip() => age,
+            _ => Duration::ZERO,
+        };
+        tracing::debug!(?link, ?age, is_narrow, "the call's media moved");
+        self.start_time.get_or_insert(now);
+        let start = Start::Recent(age.max(MIN_BUNDLE_INTERVAL).as_millis() as u16 + 1);
+        if is_narrow {
+            self.outgoing.fanout.subscribe_with_probing(now, link, start);
+        } else {
+            self.outgoing.fanout.subscribe(now, link, start);
         }
     }
 
     /// Sends all media on `link` from now on, because its path has carried their rate.
-    pub fn set_proven_link(&mut self, now: Instant, link: LinkId) {
+    pub fn set_proven_link(&mut self, now: Instant, link: LinkId, session: &CallSession) {
         self.replace_link(Some(link));
         self.path_rate = None;
         self.peer_rate = None;
         self.encoder_rate.clear_history();
         // The audio may still wait in the queues of the previous path.
         let start = Start::Recent(MAX_REPLAY_DURATION.as_millis() as u16);
-        self.outgoing.fanout.subscribe_from_next_keyframe(now, link, start);
+        // A shortfall is an estimate, so the peer may have every picture so far.
+        match self.was_complete && session.get_unconfirmed_time() >= Some(now - MAX_REPLAY_DURATION) {
+            true => self.outgoing.fanout.subscribe(now, link, start),
+            false => self.outgoing.fanout.subscribe_from_next_keyframe(now, link, start),
+        }
     }
 
     /// Returns whether the controller of `link` has met a bottleneck below the offered rate. An idle link learns that from

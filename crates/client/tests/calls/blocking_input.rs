@@ -92,7 +92,7 @@ fn file_waits_for_the_narrow_link_of_the_other_party() {
 
 #[test]
 fn file_loses_no_frame_on_a_distant_link_with_a_short_queue() {
-    for seed in 0..4 {
+    for seed in 0..20 {
         let network = connect_source(LinkProfile { queue_ms: 60.0, ..create_link(100.0, 600.0) }, None, seed);
         assert_eq!(transfer_file(network, Track::Data, 100), 0, "frames were lost behind the short queue");
     }

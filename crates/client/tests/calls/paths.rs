@@ -175,9 +175,7 @@ fn distant_reporter_loses_no_frame_in_a_rolling_restart() {
     }
 }
 
-/// The answer timeout omits the peer's round trip: see `journal/bug-drain-with-distant-reporter.md`.
 #[test]
-#[should_panic(expected = "lost frames at rtt_ms 600")]
 fn distant_reporter_loses_no_frame_in_a_failover() {
     for (rtt_ms, seed) in [300.0, 600.0].into_iter().flat_map(|rtt_ms| (0..4).map(move |seed| (rtt_ms, seed))) {
         let mut network = Network::with_listener_link(3, 1, LinkProfile { rtt_ms, ..LinkProfile::default() }, seed);
@@ -190,4 +188,46 @@ fn distant_reporter_loses_no_frame_in_a_failover() {
         network.run_for(2000);
         assert_eq!(count_frames(&network)[LISTENER], 750, "lost frames at rtt_ms {rtt_ms}, seed {seed}");
     }
+}
+
+/// Drains the relay of a video call 20 times, each time 0.3 to 1 s after the call has moved. Returns the missing frames.
+fn count_video_call_losses(seed: u64) -> u64 {
+    let mut entropy = Entropy::from_seed(seed);
+    let mut network = Network::new(5, seed);
+    network.add_caller(LinkProfile { rtt_ms: 80.0, jitter_ms: (seed % 3 * 4) as f64, ..LinkProfile::default() });
+    network.run_for(3000);
+    let (mut next_drain_ms, mut drain_count) = (4000, 0);
+    for time_ms in (0..).step_by(20) {
+        let is_keyframe = time_ms % 2000 == 0;
+        let video_length = if is_keyframe { 21_000 } else { 2600 };
+        let audio = Frame { track: Track::Audio, is_keyframe: false, payload: vec![0; 80].into() };
+        let video = Frame { track: Track::Video, is_keyframe, payload: vec![0; video_length].into() };
+        for frame in [&audio].into_iter().chain((time_ms % 40 == 0).then_some(&video)) {
+            for host in &mut network.parties {
+                host.node.node_mut().send_frame(network.now, frame).unwrap();
+            }
+        }
+        network.run_for(20);
+        if let Some(index) = network.relays.iter().position(|relay| relay.node.node().is_drained()) {
+            network.restart_relay(index);
+            next_drain_ms = time_ms + 300 + entropy.generate_u64() % 35 * 20;
+        }
+        if time_ms == next_drain_ms {
+            if drain_count == 20 {
+                break;
+            }
+            drain_count += 1;
+            let index = find_relay_index(&network, CALLER);
+            network.relays[index].node.node_mut().start_drain(network.now);
+        }
+    }
+    let get_missing_count =
+        |event: &CallEvent| if let CallEvent::Gap { frame_count } = event { *frame_count } else { 0 };
+    network.events.iter().flatten().map(get_missing_count).sum()
+}
+
+#[test]
+fn video_call_loses_no_frame_if_its_new_relay_drains_too() {
+    let missing_counts = Vec::from_iter((0..24).map(count_video_call_losses));
+    assert!(missing_counts.iter().all(|count| *count == 0), "missing frames by seed: {missing_counts:?}");
 }

@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use blindrelay_proto::Instant;
+
 use super::CallEvent;
 use super::signal::{Checksum, Receipt, SessionSummary, combine_checksums};
 use super::stall_check::StallCheck;
@@ -25,9 +27,9 @@ pub struct Ledger {
     /// The frames that this side has sealed, and how many of them the peer is known to have accepted.
     pub sent_count: u64,
     confirmed_count: u64,
-    /// The checksum of all sealed frames, and its value before each of the newest ones.
+    /// The checksum of all sealed frames, and its value before each of the newest ones, with that frame's seal time.
     sent_checksum: Checksum,
-    earlier_checksums: VecDeque<Checksum>,
+    earlier_checksums: VecDeque<(Checksum, Instant)>,
     /// The number and the checksum of the frames that the peer had skipped at its last receipt.
     skipped_count: u64,
     skipped_checksum: Checksum,
@@ -52,12 +54,17 @@ impl Ledger {
         self.sent_checksum = combine_checksums(self.sent_checksum, checksum);
     }
 
-    pub fn record_sent_frame(&mut self) {
+    pub fn record_sent_frame(&mut self, now: Instant) {
         if self.earlier_checksums.len() == MAX_CHECKSUM_COUNT {
             self.earlier_checksums.pop_front();
         }
-        self.earlier_checksums.push_back(self.sent_checksum);
+        self.earlier_checksums.push_back((self.sent_checksum, now));
         self.sent_count += 1;
+    }
+
+    /// Returns the seal time of the oldest frame after the peer's newest receipt.
+    pub fn get_outstanding_time(&self) -> Option<Instant> {
+        self.earlier_checksums.front().map(|(_, seal_time)| *seal_time)
     }
 
     /// Records the live frame `index`, and returns how many frames are missing before it. Without a `checksum` it is skipped.
@@ -82,7 +89,7 @@ impl Ledger {
         let outstanding_count = usize::try_from(self.sent_count - receipt.received_count).unwrap_or(usize::MAX);
         if let Some(index) = self.earlier_checksums.len().checked_sub(outstanding_count) {
             self.earlier_checksums.drain(..index);
-            let sent_checksum = self.earlier_checksums.front().copied().unwrap_or(self.sent_checksum);
+            let sent_checksum = self.earlier_checksums.front().map_or(self.sent_checksum, |(checksum, _)| *checksum);
             let skipped_checksum = combine_checksums(sent_checksum, receipt.checksum);
             if receipt.skipped_count == self.skipped_count {
                 self.has_rollback = skipped_checksum != self.skipped_checksum;

@@ -457,6 +457,18 @@ impl CallSession {
         self.slot.get_last_heard()
     }
 
+    /// Returns the round trip to the peer, or zero until a challenge is answered.
+    pub fn get_round_trip(&self) -> Duration {
+        self.slot.get_session().map_or(Duration::ZERO, |session| session.round_trip)
+    }
+
+    /// Returns the seal time from which the peer may lack frames, according to its receipts and the echoes in its frames.
+    pub fn get_unconfirmed_time(&self) -> Option<Instant> {
+        let session = self.slot.get_session()?;
+        let echoed_time = Some(session.opener.echoed_time).filter(|time| *time > Instant::ZERO);
+        session.ledger.get_outstanding_time().max(echoed_time)
+    }
+
     /// Returns when the listener last answered a caller's handshake that is not yet its call.
     pub fn get_last_answer(&self) -> Option<Instant> {
         match &self.role {

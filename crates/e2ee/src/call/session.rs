@@ -96,6 +96,8 @@ pub struct Session {
     pub opener: FrameOpener,
     /// When the newest fresh, authentic frame or signal arrived.
     pub last_heard: Instant,
+    /// The round trip to the peer, from the answers to challenges. It falls at once and rises slowly, because repairs add to it.
+    pub round_trip: Duration,
     pub answer: Answer,
     pub ledger: Ledger,
     pub receive_history: ReceiveHistory,
@@ -152,6 +154,7 @@ impl Session {
             sealer: FrameSealer::new(now, create_auditor(is_caller)),
             opener: FrameOpener::new(create_auditor(!is_caller), anchor, unnumbered, None),
             last_heard: now,
+            round_trip: Duration::ZERO,
             answer: Answer::Busy,
             ledger: Ledger::new(incarnation),
             receive_history: ReceiveHistory::default(),
@@ -242,10 +245,10 @@ impl Session {
         let counter = self.count_sealed_frames();
         if frame.frame.track == Track::Audio {
             self.queue_audio(now, frame, reliable_count)?;
-            self.ledger.record_sent_frame();
+            self.ledger.record_sent_frame(now);
         } else {
             self.seal_with_trailer(now, &frame, false, reliable_count)?;
-            self.ledger.record_sent_frame();
+            self.ledger.record_sent_frame(now);
             self.ledger.record_seal(get_frame_checksum(self.sealer.get_last_ciphertext()));
         }
         Ok(counter)
@@ -410,6 +413,9 @@ impl Session {
         if let Body::Response { challenge_timestamp_ms } = message.body {
             let sent_at = self.sealer.get_instant(challenge_timestamp_ms);
             self.opener.record_answer(now, sent_at, message.timestamp_ms);
+            let sample = now - sent_at;
+            self.round_trip =
+                if self.round_trip.is_zero() { sample } else { sample.min((self.round_trip * 3 + sample) / 4) };
             self.challenge.take_if(|(since, _)| challenge_timestamp_ms >= self.sealer.get_timestamp_ms(*since));
         }
         if let Body::CountReport { timestamp_ms, received_count } = message.body
