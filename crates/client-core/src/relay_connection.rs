@@ -10,11 +10,11 @@ use blindrelay_proto::{Entropy, Identity, Instant, Node, Now, StreamId, Trust, T
 use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::{Admission, Hello, Message, Refusal, get_home_steering};
 use blindrelay_session::viewer_sample::ViewerId;
-use blindrelay_session::{Candidate, FailoverReason, LinkRole, RelaySelector, SelectorEvent, SelectorPolicy};
+use blindrelay_session::{Candidate, FailoverReason, LinkRole, RelaySelector, SelectorEvent, SelectorRole};
 use blindrelay_transport::{Endpoint, EndpointConfig, Event, Flow, LinkId};
 use bytes::Bytes;
 
-use crate::relay_subset::{RANKED_LINK_COUNT, select_relay_subset};
+use crate::relay_subset::select_relay_subset;
 use crate::supply_probe::SupplyProbe;
 
 /// A client reports a fault once no relay has served it for this long, which no failover takes.
@@ -25,10 +25,6 @@ const REFUSAL_LIFETIME: Duration = Duration::from_secs(10);
 const RANKED_CANDIDATE_COUNT: usize = 16;
 /// A publisher prefers this many relays of other zones as its standby. It keeps retrying each one that is down.
 const STANDBY_CANDIDATE_COUNT: usize = 3;
-
-/// How publishers and call parties select their relays.
-pub const RANKED_POLICY: SelectorPolicy =
-    SelectorPolicy { link_count: RANKED_LINK_COUNT, race_count: 1, prefers_earlier: true, stall_timeout: None };
 
 /// Why no relay serves a client. Relays are not trusted, so the client keeps trying.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -95,12 +91,12 @@ pub struct RelayConnection {
 
 impl RelayConnection {
     /// Returns a connection without candidates.
-    pub fn new(membership: Membership, trust: Trust, policy: SelectorPolicy, mut entropy: Entropy) -> Self {
+    pub fn new(membership: Membership, trust: Trust, role: SelectorRole, mut entropy: Entropy) -> Self {
         let viewer_id = (membership.profile == LinkRole::Viewer).then(|| ViewerId::generate(&mut entropy));
         let endpoint = Endpoint::new(EndpointConfig::default(), entropy);
         Self {
             endpoint,
-            selector: RelaySelector::new(policy, []),
+            selector: RelaySelector::new(role, []),
             trust,
             first_zone: None,
             ranking: Vec::new(),

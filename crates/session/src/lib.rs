@@ -25,7 +25,7 @@ pub use keyframe_requests::KeyframeRequests;
 pub use link_monitor::{FailoverReason, HEAVY_LOSS};
 pub use link_role::LinkRole;
 pub use message::MessageEndpoint;
-pub use relay_selector::{Candidate, RelaySelector, SelectorEvent, SelectorPolicy, ZoneId};
+pub use relay_selector::{Candidate, RelaySelector, SelectorEvent, SelectorRole, ZoneId};
 pub use stream_cache::{Hold, get_cache_share};
 pub use stream_monitor::{Delivery, StreamMonitor, VideoNeed};
 pub use train::send_train;

@@ -24,6 +24,8 @@ pub const PROOF_CONTEXT: &str = "blindrelay relay hello";
 pub const FULL_LOAD: u32 = 1_000_000;
 /// Viewers avoid a worker above this load if they have a choice.
 pub const HIGH_LOAD: u32 = FULL_LOAD / 10 * 7;
+/// The load that a draining relay states. It still admits the peers that find no other relay.
+pub const DRAINING_LOAD: u32 = u32::MAX;
 /// What a full worker states as `retry_after_ms`. It updates its limits at this interval.
 pub const FULL_RETRY_AFTER_MS: u16 = 500;
 

@@ -45,10 +45,6 @@ impl TrainMeter {
         self.first_arrival.map_or(self.deadline, |first_arrival| first_arrival + duration)
     }
 
-    pub fn has_started(&self) -> bool {
-        self.first_arrival.is_some()
-    }
-
     /// Returns whether the link may carry `rate` bytes per second.
     pub fn permits_rate(&self, rate: f64) -> bool {
         let spread = self.first_arrival.map_or(Duration::ZERO, |first_arrival| self.last_arrival - first_arrival);

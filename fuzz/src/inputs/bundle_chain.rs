@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use blindrelay_proto::bundle::{FrameHeader, Layer, LayerSet, SealedFrame};
 use blindrelay_proto::{Bundle, Instant, Track, codec};
-use blindrelay_session::{RelaySelector, SelectorPolicy, StreamMonitor, VideoNeed};
+use blindrelay_session::{RelaySelector, SelectorRole, StreamMonitor, VideoNeed};
 use blindrelay_transport::LinkId;
 
 use crate::fixture::{CHANNEL, FIXTURE};
@@ -48,8 +48,7 @@ fn assert_frames_are_genuine(bundle: &Bundle<'_>) {
 /// an honest relay's operations, whose results must verify too.
 pub fn forward_bundles(input: &[u8]) -> bool {
     let Ok(received) = codec::decode::<Vec<(u8, &[u8])>>(input) else { return false };
-    let policy = SelectorPolicy { link_count: 1, race_count: 1, prefers_earlier: false, stall_timeout: None };
-    let mut selector = RelaySelector::new(policy, Vec::new());
+    let mut selector = RelaySelector::new(SelectorRole::Viewer, Vec::new());
     let mut monitor = StreamMonitor::new(VideoNeed::AllRenditions);
     let mut previous: Option<Bundle<'_>> = None;
     for (layer_bits, bytes) in received.into_iter().take(16) {

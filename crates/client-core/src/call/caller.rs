@@ -9,7 +9,8 @@ use blindrelay_transport::LinkId;
 
 use super::CallState;
 use super::paths::{PathSet, get_answer_deadline};
-use crate::relay_connection::{RANKED_POLICY, RelayConnection};
+use crate::relay_connection::RelayConnection;
+use crate::relay_subset::RANKED_LINK_COUNT;
 
 /// A source that has not heard the reporter adds the next relay in rank order after each such interval.
 const WIDENING_INTERVAL: Duration = Duration::from_secs(3);
@@ -46,7 +47,7 @@ impl Caller {
     /// Returns how many relays the source should have links to.
     pub fn get_link_count(&self, now: Instant) -> usize {
         let added_count = (now - self.last_heard).div_duration_f64(WIDENING_INTERVAL) as usize;
-        (RANKED_POLICY.link_count + added_count).min(MAX_LINK_COUNT)
+        (RANKED_LINK_COUNT + added_count).min(MAX_LINK_COUNT)
     }
 
     pub fn advance(

@@ -27,8 +27,8 @@ use blindrelay_proto::{
     Bootstrap, Counters, Entropy, Instant, Invite, InviteId, Node, Now, Outbox, Signer, StreamId, Track, Trust,
     UnixTime,
 };
-use blindrelay_session::LinkRole;
 use blindrelay_session::message::Admission;
+use blindrelay_session::{LinkRole, SelectorRole};
 use blindrelay_transport::{LinkId, Tap};
 use zeroize::Zeroizing;
 
@@ -44,7 +44,7 @@ use self::sender::MediaSender;
 use self::transfer::TransferState;
 pub use self::transfer::{ReadCounter, TransferObserver};
 use crate::TrustHolder;
-use crate::relay_connection::{Membership, RANKED_POLICY, RelayConnection};
+use crate::relay_connection::{Membership, RelayConnection};
 use crate::suspension::{RestoreCheck, detect_restore, was_suspended};
 
 /// The call counts as reconnecting after this much silence.
@@ -113,7 +113,7 @@ impl CallNode {
         let validity = trust.verify(&pass, now.wall).map(drop);
         let membership =
             Membership { stream, admission: Admission::Pass(pass.clone()), identity, profile: LinkRole::Call };
-        let mut connection = RelayConnection::new(membership, trust, RANKED_POLICY, entropy);
+        let mut connection = RelayConnection::new(membership, trust, SelectorRole::CallParty, entropy);
         connection.first_zone = bootstrap.get_first_zone().map(str::to_owned);
         let mut node = Self::new(Role::Caller(Box::new(Caller::new(now.instant, pass))), connection, session, now);
         node.bootstrap = bootstrap;
@@ -141,7 +141,7 @@ impl CallNode {
         let stream = StreamId::for_line(&signer.identity.public().signing);
         let admission = Admission::Credential(signer.credential);
         let membership = Membership { stream, admission, identity: signer.identity, profile: LinkRole::Call };
-        let connection = RelayConnection::new(membership, trust, RANKED_POLICY, entropy);
+        let connection = RelayConnection::new(membership, trust, SelectorRole::CallParty, entropy);
         let mut node = Self::new(Role::Listener(Listener::default()), connection, session, now);
         node.select_relays();
         node

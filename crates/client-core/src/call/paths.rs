@@ -88,7 +88,6 @@ pub struct PathSet {
     has_used_zone: bool,
     /// The end of the search that the last failure of a link began.
     search_end: Instant,
-    link_count: usize,
     next_ping: Instant,
     pub loss_monitor: LossMonitor,
     pub standby_probe: StandbyProbe,
@@ -231,10 +230,7 @@ impl PathSet {
         let min_count = min_count.max(self.paths.iter().filter(is_preferred).count() + 1);
         let min_count = min_count.max(self.paths.iter().filter(|path| path.is_suspect(now)).count() + 1);
         let link_count = if now < self.search_end { min_count.max(SEARCH_LINK_COUNT) } else { min_count };
-        if link_count != self.link_count {
-            self.link_count = link_count;
-            connection.selector.set_link_count(link_count);
-        }
+        connection.selector.set_link_count(link_count);
     }
 
     /// Pings the other relays while a ping of the current one is overdue. That ping is `added_delay` later than usual.

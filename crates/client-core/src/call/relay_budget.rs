@@ -10,8 +10,7 @@ use blindrelay_proto::{
     Bootstrap, BootstrapRelay, ExchangeKey, Gateway, HostName, ManifestId, Reachable, StreamId, Trust,
 };
 
-use crate::relay_connection::RANKED_POLICY;
-use crate::relay_subset::select_relay_subset;
+use crate::relay_subset::{RANKED_LINK_COUNT, select_relay_subset};
 
 /// An address family is unusable if the party has no route to this many of its addresses.
 const FAMILY_SAMPLE_COUNT: usize = 16;
@@ -52,7 +51,7 @@ impl RelayBudget {
     /// Returns an unused budget of `max_count` relays. A `max_count` below 2 counts as 2.
     pub fn new(max_count: usize) -> Self {
         Self {
-            max_count: max_count.max(RANKED_POLICY.link_count),
+            max_count: max_count.max(RANKED_LINK_COUNT),
             permitted: Vec::new(),
             excluded_count: 0,
             has_refused_address: false,
@@ -120,7 +119,7 @@ impl RelayBudget {
         // An invite of 0.2.0 may list only one gateway, and a party without UDP needs a second one from the manifest.
         let awaits_gateway = trust.manifest().is_none()
             && ranking.iter().filter(has_gateway).count() == 1
-            && self.get_unreserved_count() > RANKED_POLICY.link_count + 1;
+            && self.get_unreserved_count() > RANKED_LINK_COUNT + 1;
         let max_count =
             self.get_unreserved_count().saturating_sub(self.extra_addresses.len().max(usize::from(awaits_gateway)));
         self.family_samples = [false, true].map(|is_ipv6| {
@@ -135,7 +134,7 @@ impl RelayBudget {
         // A proxy or a gateway's name can lead to a relay of either family.
         let gateway_count = ranking.iter().filter(is_usable).filter(has_gateway).count();
         let other_gateways = ranking.iter().filter(|relay| !is_usable(relay)).filter(has_gateway);
-        let missing_count = RANKED_POLICY.link_count.saturating_sub(gateway_count);
+        let missing_count = RANKED_LINK_COUNT.saturating_sub(gateway_count);
         let usable =
             Vec::from_iter(ranking.iter().filter(is_usable).chain(other_gateways.take(missing_count)).cloned());
         let preferred = select_relay_subset(&usable, max_count, |relay| self.has_contacted(relay));
@@ -187,7 +186,7 @@ impl RelayBudget {
         } else {
             self.max_count.div_ceil(Self::DEFAULT_MAX_COUNT)
         };
-        (self.max_count - reserved_count).max(RANKED_POLICY.link_count)
+        (self.max_count - reserved_count).max(RANKED_LINK_COUNT)
     }
 
     fn has_contacted(&self, relay: &BootstrapRelay) -> bool {

@@ -11,7 +11,8 @@ use blindrelay_transport::{Event, LinkId};
 use super::listener::request_bridge;
 use super::paths::{get_answer_deadline, record_path_change};
 use super::{CallEnd, CallEvent, CallNode, Phase, Role};
-use crate::relay_connection::{ConnectionEvent, RANKED_POLICY};
+use crate::relay_connection::ConnectionEvent;
+use crate::relay_subset::RANKED_LINK_COUNT;
 
 /// A node whose timer is this late was suspended.
 const SUSPENSION_DURATION: Duration = Duration::from_secs(3);
@@ -92,7 +93,7 @@ impl CallNode {
     fn leave_fork(&mut self) -> bool {
         let trust = &mut self.connection.trust;
         let relay_count = trust.manifest().map_or(0, |manifest| manifest.relays.len());
-        let hash = self.paths.find_common_manifest(relay_count.min(RANKED_POLICY.link_count));
+        let hash = self.paths.find_common_manifest(relay_count.min(RANKED_LINK_COUNT));
         matches!(self.role, Role::Listener(_)) && hash.is_some_and(|hash| trust.select_fork(hash))
     }
 
@@ -179,7 +180,7 @@ impl CallNode {
     pub(super) fn update_link_count(&mut self, now: Instant) {
         let min_count = match &self.role {
             Role::Caller(caller) => caller.get_link_count(now),
-            Role::Listener(_) => RANKED_POLICY.link_count,
+            Role::Listener(_) => RANKED_LINK_COUNT,
         };
         self.paths.update_link_count(now, min_count, &mut self.connection);
     }

@@ -181,7 +181,7 @@ impl MediaSender {
 
     /// Records whether the relay at `link` drains. The link may be closed before the next replay.
     pub fn record_drain(&mut self, now: Instant, connection: &RelayConnection) {
-        if self.link.is_some_and(|link| connection.selector.is_draining(link)) {
+        if self.link.is_some_and(|link| connection.selector.get_drain_time(link).is_some()) {
             self.drain_time = Some(now);
         }
     }

@@ -10,13 +10,13 @@ use blindrelay_proto::{
     Counters, Delegated, DistributorId, Entropy, Instant, Node, Now, Outbox, StreamHeader, StreamId, Trust,
 };
 use blindrelay_roster::{RosterObserver, WatcherEvent};
-use blindrelay_session::LinkRole;
 use blindrelay_session::message::{Admission, Message};
+use blindrelay_session::{LinkRole, SelectorRole};
 use blindrelay_transport::{Endpoint, EndpointConfig};
 
 use super::config::{ChannelFault, ChannelStatus, DistributorConfig};
 use crate::publisher::{Broadcast, Ingest};
-use crate::relay_connection::{ConnectionEvent, Membership, RANKED_POLICY, RelayConnection};
+use crate::relay_connection::{ConnectionEvent, Membership, RelayConnection};
 
 /// Incarnation numbers are the Unix time times this, plus a remainder that depends on the distributor. So the cursors of
 /// distributors that start together differ.
@@ -60,9 +60,8 @@ impl Channel {
             identity: signer.identity.clone(),
             profile: LinkRole::Backbone,
         };
-        let mut connection = RelayConnection::new(membership, trust.clone(), RANKED_POLICY, entropy.fork());
+        let mut connection = RelayConnection::new(membership, trust.clone(), SelectorRole::Publisher, entropy.fork());
         connection.endpoint = Endpoint::new(EndpointConfig { steering, ..EndpointConfig::default() }, entropy.fork());
-        connection.selector.set_sending_only();
         connection.select_ranked_relays();
         let observer = RosterObserver::new(trust.clone(), signer, id, claim_key.clone(), &mut entropy);
         let mut channel = Self {

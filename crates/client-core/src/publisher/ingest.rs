@@ -14,7 +14,8 @@ use super::broadcast::{Broadcast, Obligation};
 use super::join_credit::JoinCredit;
 use super::queue_comparison::{LONG_QUEUE_DELAY, QueueComparison};
 use super::subscription_requests::is_late;
-use crate::relay_connection::{ConnectionEvent, RANKED_POLICY, RelayConnection};
+use crate::relay_connection::{ConnectionEvent, RelayConnection};
+use crate::relay_subset::RANKED_LINK_COUNT;
 
 /// The number of links while relays falsify the stream or are cut off. The standby may supply the other relays no better than the ingest
 /// relay does, and only a relay with a link can say so, by asking for the stream too.
@@ -108,7 +109,7 @@ impl Ingest {
             if connection.probe_supply(now.instant, !lacks_room && !self.has_extra_links) {
                 self.stall_expiry = now.instant + REPORT_LIFETIME;
             }
-            let is_extra_link_fed = healthy_links.iter().skip(RANKED_POLICY.link_count).any(is_fed_standby);
+            let is_extra_link_fed = healthy_links.iter().skip(RANKED_LINK_COUNT).any(is_fed_standby);
             self.update_link_count(now.instant, connection, extra_copy_count, is_extra_link_fed);
             if extra_copy_count > 0 && now.instant >= self.next_choice && lacks_room {
                 self.next_choice = now.instant + MIN_CHOICE_INTERVAL;
@@ -212,7 +213,7 @@ impl Ingest {
             || now < self.stall_expiry
             || (self.has_extra_links && (extra_copy_count > 1 || is_extra_link_fed));
         if std::mem::replace(&mut self.has_extra_links, is_enabled) != is_enabled {
-            connection.selector.set_link_count(if is_enabled { EXTENDED_LINK_COUNT } else { RANKED_POLICY.link_count });
+            connection.selector.set_link_count(if is_enabled { EXTENDED_LINK_COUNT } else { RANKED_LINK_COUNT });
         }
     }
 

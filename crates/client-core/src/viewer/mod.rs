@@ -21,13 +21,13 @@ use blindrelay_proto::{
 };
 use blindrelay_session::join::JoinMessage;
 use blindrelay_session::message::{Admission, KeyStreamMessage, Message, Start};
-use blindrelay_session::{FailoverReason, KeyframeRequests, LinkRole, MessageEndpoint};
+use blindrelay_session::{FailoverReason, KeyframeRequests, LinkRole, MessageEndpoint, SelectorRole};
 use blindrelay_transport::{LinkId, Tap};
 use bytes::Bytes;
 
 pub use self::event::{ViewerEnd, ViewerEvent, ViewerState};
 use self::relay_candidates::select_candidates;
-use self::relay_monitor::{INITIAL_TRIAL_RATE, RelayMonitor, VIEWER_POLICY};
+use self::relay_monitor::{INITIAL_TRIAL_RATE, RelayMonitor};
 pub use self::renditions::Rendition;
 use self::renditions::RenditionTracker;
 use self::reorder_buffer::ReorderBuffer;
@@ -96,7 +96,7 @@ impl ViewerNode {
             profile: LinkRole::Viewer,
         };
         let mut viewer = Self {
-            connection: RelayConnection::new(membership, trust.clone(), VIEWER_POLICY, entropy.fork()),
+            connection: RelayConnection::new(membership, trust.clone(), SelectorRole::Viewer, entropy.fork()),
             receiver: BroadcastReceiver::new(now, ticket, identity, trust, config.last_position, entropy.fork()),
             entropy,
             zone: config.zone,
@@ -121,8 +121,8 @@ impl ViewerNode {
             events: VecDeque::from([ViewerEvent::State(ViewerState::Connecting)]),
         };
         viewer.receiver.set_channel_secret(channel_secret);
-        viewer.connection.selector.set_stream(stream);
-        viewer.connection.selector.set_trial_rate(INITIAL_TRIAL_RATE);
+        viewer.connection.selector.stream = Some(stream);
+        viewer.connection.selector.trial_rate = Some(INITIAL_TRIAL_RATE);
         viewer.select_relays(&bootstrap);
         if now.wall >= expiry {
             viewer.end(ViewerEnd::Expired);
@@ -257,7 +257,7 @@ impl ViewerNode {
                         self.connection.endpoint.send(link, &Message::ReceiveRate(rate as u32));
                     }
                     if let Some(previous) = self.media_link {
-                        self.relay_monitor.unsubscribe_draining_link(previous, &mut self.connection);
+                        self.relay_monitor.hand_over_link(now.instant, previous, &mut self.connection);
                     }
                     self.send_subscription(link);
                     self.send_key_cursor(link);
@@ -488,7 +488,7 @@ impl Node for ViewerNode {
                 self.use_held_bundle(now, bytes);
             }
             self.relay_monitor.check_shortages(now.instant, &mut self.connection);
-            self.connection.selector.set_unfinished_incarnation(self.get_unfinished_incarnation());
+            self.connection.selector.unfinished_incarnation = self.get_unfinished_incarnation();
             self.connection.advance_selector(now.instant);
             self.process_events(now);
             self.follow_deferred_header(now);

@@ -4,18 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use blindrelay_e2ee::BroadcastReceiver;
-use blindrelay_proto::timeouts::{
-    MAX_SEND_INTERVAL, VIEWER_KEY_TIMEOUT, VIEWER_STALL_TIMEOUT, VIEWER_WITHHOLDING_TIMEOUT,
-};
+use blindrelay_proto::timeouts::{MAX_SEND_INTERVAL, VIEWER_KEY_TIMEOUT, VIEWER_WITHHOLDING_TIMEOUT};
 use blindrelay_proto::{Bundle, Instant, Now};
 use blindrelay_session::message::Message;
-use blindrelay_session::{FailoverReason, MessageEndpoint, RelaySelector, SelectorPolicy, StreamMonitor, VideoNeed};
+use blindrelay_session::{FailoverReason, MessageEndpoint, RelaySelector, StreamMonitor, VideoNeed};
 use blindrelay_transport::LinkId;
 
 use crate::relay_connection::RelayConnection;
-
-pub const VIEWER_POLICY: SelectorPolicy =
-    SelectorPolicy { link_count: 1, race_count: 3, prefers_earlier: false, stall_timeout: Some(VIEWER_STALL_TIMEOUT) };
 
 /// The timeout for an admission is this many times longer after a publisher's restart or pause, when the whole
 /// audience asks at once.
@@ -114,7 +109,7 @@ impl RelayMonitor {
         self.last_clearance = now;
         self.suspicion_count = 0;
         for link in connection.selector.active_links().collect::<Vec<_>>() {
-            connection.selector.clear_suspicion(link);
+            connection.selector.set_suspicion(link, None);
         }
     }
 
@@ -156,7 +151,7 @@ impl RelayMonitor {
         let Ok(bundle) = Bundle::decode(bytes) else { return false };
         let can_compare = selector.can_compare(now);
         if can_compare {
-            selector.set_trial_rate(get_trial_rate(&bundle));
+            selector.trial_rate = Some(get_trial_rate(&bundle));
         }
         if !self.lacks_keyframe(&bundle) {
             return false;
@@ -220,7 +215,7 @@ impl RelayMonitor {
         if is_new {
             self.source_lost_since = None;
             self.last_supplier = Some(link);
-            connection.selector.set_trial_rate(get_trial_rate(bundle));
+            connection.selector.trial_rate = Some(get_trial_rate(bundle));
             self.overlap_rate = get_overlap_rate(bundle);
         }
         let delivery = self.stream.record_bundle(now, link, bundle, &mut connection.selector);
@@ -287,7 +282,7 @@ impl RelayMonitor {
             if now >= shortage.since + timeout {
                 shortage.is_reported = true;
                 self.suspicion_count += 1;
-                connection.selector.suspect(*link, shortage.reason);
+                connection.selector.set_suspicion(*link, Some(shortage.reason));
             }
         }
     }
@@ -296,7 +291,7 @@ impl RelayMonitor {
     pub fn record_key(&mut self, link: LinkId, connection: &mut RelayConnection) {
         self.last_supplier = Some(link);
         self.shortages.retain(|_, shortage| shortage.is_reported);
-        connection.selector.clear_suspicion(link);
+        connection.selector.set_suspicion(link, None);
     }
 
     /// Ends the trials of a join in favour of the link that brought the keyframe or completed the first frame.
@@ -327,11 +322,11 @@ impl RelayMonitor {
         self.signal_link.replace(best_link).is_some_and(|previous_link| previous_link != best_link)
     }
 
-    /// Ends the subscription on `link` if its relay drains and the own link may lack room for the successor's copy too.
-    /// The successor would take that congestion for a narrow link, and omit the video.
-    pub fn unsubscribe_draining_link(&self, link: LinkId, connection: &mut RelayConnection) {
-        if connection.selector.is_draining(link)
-            && connection.endpoint.get_status(link).is_some_and(|status| status.receive_rate < self.overlap_rate)
+    /// Ends the subscription on `link` if the viewer is about to leave it by plan, and the own link may lack room for the
+    /// successor's copy too. The successor would take that congestion for a narrow link, and omit the video.
+    pub fn hand_over_link(&self, now: Instant, link: LinkId, connection: &mut RelayConnection) {
+        if connection.endpoint.get_status(link).is_some_and(|status| status.receive_rate < self.overlap_rate)
+            && connection.selector.commit_move(now, link)
         {
             connection.endpoint.send(link, &Message::Unsubscribe);
         }

@@ -17,12 +17,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use blindrelay_proto::time::find_earliest;
-use blindrelay_proto::timeouts::RELAY_STALL_TIMEOUT;
 use blindrelay_proto::{Contact, Delegated, DistributorId, Incarnation, Instant, StreamHeader, StreamId};
 use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::{Admission, Message, RelayStatus, Start, Supply, get_home_steering};
 use blindrelay_session::viewer_sample::ViewerId;
-use blindrelay_session::{Candidate, FailoverReason, RelaySelector, SelectorEvent, SelectorPolicy};
+use blindrelay_session::{Candidate, FailoverReason, RelaySelector, SelectorEvent, SelectorRole};
 use blindrelay_transport::{Event, Flow, LinkId};
 use bytes::Bytes;
 
@@ -35,8 +34,6 @@ use self::neighbor::Neighbor;
 use crate::admission::PeerRole;
 use crate::{Context, RelayConfig, signal, tree};
 
-const PARENT_POLICY: SelectorPolicy =
-    SelectorPolicy { link_count: 1, race_count: 2, prefers_earlier: true, stall_timeout: Some(RELAY_STALL_TIMEOUT) };
 /// A stream that nobody needs is kept this long, for the next viewer.
 const LINGER_DURATION: Duration = Duration::from_secs(2);
 /// One that arrives incomplete is kept longer, so that the greeting goes on warning joiners.
@@ -77,8 +74,8 @@ pub struct Broadcast {
 
 impl Broadcast {
     pub fn new(now: Instant, config: &RelayConfig, stream: StreamId) -> Self {
-        let mut parents = RelaySelector::new(PARENT_POLICY, list_candidates(config, &stream));
-        parents.set_stream(stream);
+        let mut parents = RelaySelector::new(SelectorRole::ChildRelay, list_candidates(config, &stream));
+        parents.stream = Some(stream);
         Self {
             stream,
             distributor: None,

@@ -101,10 +101,7 @@ impl Broadcast {
         let withholding = neighbor.find_withholding(now, bundle, rtt);
         if neighbor.withholding != withholding {
             neighbor.withholding = withholding;
-            match withholding {
-                Some(reason) => self.parents.suspect(link, reason),
-                None => self.parents.clear_suspicion(link),
-            }
+            self.parents.set_suspicion(link, withholding);
         }
         if withholding == Some(FailoverReason::WithheldKeys) {
             neighbor.has_sent_update = false;

@@ -8,7 +8,7 @@ use blindrelay_session::message::{Message, Presence};
 use blindrelay_session::{RelaySelector, SelectorEvent};
 use blindrelay_transport::LinkId;
 
-use super::transit_links::{POLICY, create_selector, rank_other_relays, send_transit_hello};
+use super::transit_links::{LINK_COUNT, create_selector, rank_other_relays, send_transit_hello};
 use crate::Context;
 
 /// After a relay's failure, the reporter arrives at the next one within this time.
@@ -40,7 +40,7 @@ pub struct Scan {
 
 impl Scan {
     pub fn new(now: Instant, stream: StreamId) -> Self {
-        Self::from_rank(now, stream, POLICY.link_count)
+        Self::from_rank(now, stream, LINK_COUNT)
     }
 
     fn from_rank(now: Instant, stream: StreamId, first_rank: usize) -> Self {
@@ -127,6 +127,6 @@ impl Scan {
     pub fn delay_pass(&mut self, now: Instant) {
         self.pass_start = now + BATCH_TIMEOUT;
         // That relay takes one of the transit's links.
-        self.first_rank = POLICY.link_count - 1;
+        self.first_rank = LINK_COUNT - 1;
     }
 }

@@ -12,7 +12,7 @@ use blindrelay_session::{RelaySelector, SelectorEvent};
 use blindrelay_transport::{Event, LinkId};
 
 use super::scan::Scan;
-use super::transit_links::{POLICY, create_selector, rank_other_relays, send_transit_hello};
+use super::transit_links::{LINK_COUNT, create_selector, rank_other_relays, send_transit_hello};
 use crate::Context;
 
 /// Without a bridge, the search ends this long after the last signal of a source.
@@ -35,7 +35,7 @@ impl Transit {
         let relays = rank_other_relays(context.config, &stream);
         Self {
             stream,
-            selector: create_selector(&stream, POLICY.link_count, &relays),
+            selector: create_selector(&stream, LINK_COUNT, &relays),
             scan: Scan::new(context.now.instant, stream),
             present_links: BTreeSet::new(),
             current: None,
@@ -97,7 +97,7 @@ impl Transit {
         relays[..=index].rotate_right(1);
         self.selector.close(context.endpoint);
         self.present_links.clear();
-        self.selector = create_selector(&self.stream, POLICY.link_count, &relays);
+        self.selector = create_selector(&self.stream, LINK_COUNT, &relays);
         self.scan.delay_pass(context.now.instant);
     }
 

@@ -2,14 +2,13 @@
 
 use blindrelay_proto::{RelayEntry, StreamId};
 use blindrelay_session::message::{Admission, get_home_steering};
-use blindrelay_session::{Candidate, LinkRole, MessageEndpoint, RelaySelector, SelectorPolicy};
+use blindrelay_session::{Candidate, LinkRole, MessageEndpoint, RelaySelector, SelectorRole};
 use blindrelay_transport::LinkId;
 
 use crate::{Context, RelayConfig};
 
 /// The reporter is at the best two relays that it reaches, so this many find it unless it misses the best four.
-pub const POLICY: SelectorPolicy =
-    SelectorPolicy { link_count: 4, race_count: 1, prefers_earlier: true, stall_timeout: None };
+pub const LINK_COUNT: usize = 4;
 const CANDIDATE_COUNT: usize = 16;
 
 pub fn rank_other_relays<'a>(config: &'a RelayConfig, stream: &StreamId) -> Vec<&'a RelayEntry> {
@@ -22,7 +21,9 @@ pub fn rank_other_relays<'a>(config: &'a RelayConfig, stream: &StreamId) -> Vec<
 pub fn create_selector(stream: &StreamId, link_count: usize, relays: &[&RelayEntry]) -> RelaySelector {
     let steering = get_home_steering(stream);
     let candidates = relays.iter().take(CANDIDATE_COUNT).flat_map(|relay| Candidate::from_relay(relay, steering));
-    RelaySelector::new(SelectorPolicy { link_count, ..POLICY }, candidates)
+    let mut selector = RelaySelector::new(SelectorRole::CallParty, candidates);
+    selector.set_link_count(link_count);
+    selector
 }
 
 pub fn send_transit_hello(context: &mut Context<'_>, link: LinkId, stream: StreamId) {

@@ -49,6 +49,10 @@ impl RelayNode {
             self.viewer_count += 1;
         }
         self.endpoint.send(link, &Message::Welcome { manifest: self.config.trust.manifest_id() });
+        // Only a peer that finds no other relay comes to a draining one.
+        if self.drain_deadline.is_some() {
+            self.endpoint.send(link, &Message::create_refusal(Refusal::Draining));
+        }
         self.update_stream(now, stream, |service, context| match service {
             _ if role == PeerRole::Administrator => {}
             Service::Broadcast(broadcast) if role == PeerRole::Viewer => {
@@ -65,7 +69,7 @@ impl RelayNode {
 
     /// Checks that there is room for `grant` on stream `id`, and creates the stream's service if necessary.
     fn prepare_stream(&mut self, now: Now, id: StreamKey, grant: &Grant) -> Result<(), Refusal> {
-        if self.drain_deadline.is_some() {
+        if self.is_drained {
             return Err(Refusal::Draining);
         }
         let is_client = matches!(grant.role, PeerRole::Viewer | PeerRole::Source);

@@ -45,11 +45,6 @@ impl FailoverReason {
         matches!(self, Self::Draining | Self::Rebalance | Self::Preference | Self::Unlisted)
     }
 
-    /// Returns whether the link is useless while this reason applies, and not only worse than it could be.
-    pub(crate) fn is_failure(self) -> bool {
-        matches!(self, Self::Silence | Self::Stall | Self::WithheldKeys | Self::WithheldSignals)
-    }
-
     /// Returns the name in `snake_case`. A counter of failovers has this name after `failover_`.
     pub fn name(self) -> &'static str {
         <&str>::from(self).trim_start_matches("failover_")

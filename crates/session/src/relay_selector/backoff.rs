@@ -1,53 +1,46 @@
-//! A pause between attempts that grows while their cause lasts.
+//! A pause between attempts that triples while their cause lasts.
 
 use std::time::Duration;
 
 use blindrelay_proto::Instant;
+use blindrelay_proto::timeouts::VIEWER_STALL_TIMEOUT;
 
-const MIN_PAUSE: Duration = Duration::from_millis(700);
-const PAUSE_FACTOR: u32 = 3;
 /// The pauses start over once their cause has been absent for this long.
-const QUIET_DURATION: Duration = Duration::from_secs(10);
+pub(super) const QUIET_DURATION: Duration = Duration::from_secs(10);
 
+#[derive(Default)]
 pub(super) struct Backoff {
-    max_pause: Duration,
-    pause: Duration,
+    step_count: u32,
     pause_end: Instant,
     last_cause: Instant,
 }
 
 impl Backoff {
-    pub fn new(max_pause: Duration) -> Self {
-        Self { max_pause, pause: Duration::ZERO, pause_end: Instant::ZERO, last_cause: Instant::ZERO }
-    }
-
     pub fn is_due(&self, now: Instant) -> bool {
         now >= self.pause_end
+    }
+
+    pub fn has_paused(&self) -> bool {
+        self.step_count > 0
     }
 
     /// Records that the reason for the attempts applies at `now`.
     pub fn record_cause(&mut self, now: Instant) {
         if now >= self.last_cause + QUIET_DURATION {
-            *self = Self::new(self.max_pause);
+            *self = Self::default();
         }
         self.last_cause = now;
     }
 
-    /// Starts the pauses over, because their reason has ended. The current one lasts at most `max_pause` in all.
-    pub fn reset(&mut self, max_pause: Duration) {
-        self.limit_pause(max_pause);
-        self.pause = Duration::ZERO;
+    /// Starts the pauses over, and ends the current one by `pause_end`.
+    pub fn reset(&mut self, pause_end: Instant) {
+        (self.step_count, self.pause_end) = (0, self.pause_end.min(pause_end));
     }
 
-    /// Shortens the current pause to `max_pause` in all.
-    pub fn limit_pause(&mut self, max_pause: Duration) {
-        self.pause_end = self.pause_end - self.pause.saturating_sub(max_pause);
-        self.pause = self.pause.min(max_pause);
-    }
-
-    /// Starts a pause that is longer than the last one, and at least `min_pause`.
-    pub fn start_pause(&mut self, now: Instant, min_pause: Duration) {
-        self.pause = (self.pause * PAUSE_FACTOR).max(MIN_PAUSE).max(min_pause).min(self.max_pause);
-        self.pause_end = now + self.pause;
+    /// Starts a pause that is `added_count` steps longer than the last one, and at most `max_count` steps long.
+    /// The steps last about 0.6, 2, 6, 17, 52 and 156 s.
+    pub fn start_pause(&mut self, now: Instant, added_count: u32, max_count: u32) {
+        self.step_count = (self.step_count + added_count).min(max_count);
+        self.pause_end = now + VIEWER_STALL_TIMEOUT * 3u32.pow(self.step_count) / 3;
     }
 }

@@ -1,63 +1,42 @@
 //! Keeps links to healthy relays out of a list of candidates.
 //!
-//! A suspicion about a selected link opens a second one, the trial. Both deliver until one has shown that it is
+//! A suspicion about a selected link opens a second subscription, the trial. Both deliver until one has shown that it is
 //! better, so a fault of the own link, or of the stream's source, moves nobody.
 //!
-//! Each check decides what to look for (`goal`), runs the handshakes for that (`rounds`, `search`), and decides which links stay
-//! (`verdict`).
+//! Each check judges the links (`LinkMonitor`), decides which of them stay and what to look for (`verdict`), starts
+//! handshakes for that (`rounds`), and activates the best answer (`answers`).
 
+mod answers;
 mod backoff;
 mod candidates;
-mod goal;
 mod refusals;
 mod resumption;
+mod role;
 mod rounds;
-mod search;
 mod verdict;
-mod zone;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use blindrelay_proto::timeouts::{FAST_PING_DELAY, SLOW_PING_DELAY};
+use blindrelay_proto::timeouts::{FAST_PING_DELAY, SLOW_PING_DELAY, TRIAL_DURATION};
 use blindrelay_proto::{Contact, Delegated, ExchangeKey, Incarnation, Instant, StreamHeader, StreamId};
-use blindrelay_transport::{Endpoint, Event, LinkId, ResumptionGrant, ResumptionProof};
+use blindrelay_transport::{Endpoint, Event, LinkId};
 
+use self::answers::Attempt;
 use self::backoff::Backoff;
 pub use self::candidates::{Candidate, ZoneId};
 use self::candidates::{CandidateList, Response};
-use self::goal::Redirect;
 use self::refusals::Refusals;
 use self::resumption::ResumptionTokens;
-use self::search::{NARROW_LINK_PAUSE, Search};
+pub use self::role::SelectorRole;
+use self::rounds::{MAX_ROUND_INTERVAL, Search};
 use crate::link_monitor::{FailoverReason, LinkMonitor};
-use crate::message::{MessageEndpoint, Refusal};
+use crate::message::Refusal;
 
 /// The interval between checks while a link is suspect or on trial.
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
-/// The longest pause of a backoff. A relay's is short, because its whole audience waits for it.
-const MAX_PAUSE: Duration = Duration::from_secs(120);
-const MAX_RELAY_PAUSE: Duration = Duration::from_secs(2);
-
-/// What a [`RelaySelector`] maintains.
-#[derive(Clone, Copy, Debug)]
-pub struct SelectorPolicy {
-    /// The number of healthy links to keep.
-    pub link_count: usize,
-    /// How many candidates are tried at once.
-    pub race_count: usize,
-    /// Whether each candidate ranks above the next. The selector moves to a better one when that is available.
-    pub prefers_earlier: bool,
-    /// A link has stalled when the owner has reported no progress on it for this long plus two round trips.
-    /// With `None`, one report suffices for the link's lifetime.
-    pub stall_timeout: Option<Duration>,
-}
-
-impl SelectorPolicy {
-    fn is_child_relay(&self) -> bool {
-        self.prefers_earlier && self.stall_timeout.is_some()
-    }
-}
+/// The silence before a ping on a link that carries nothing and is not about to.
+const IDLE_PING_DELAY: Duration = Duration::from_millis(1500);
 
 /// A change that the owner must act on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,6 +45,21 @@ pub enum SelectorEvent {
     Activated(LinkId),
     /// This activated link has ended.
     Released(LinkId),
+}
+
+/// What the selector looks for, most urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Goal {
+    /// A selected link is missing, has failed or must be left.
+    Replacement,
+    /// A selected link is degraded.
+    Comparison,
+    /// The selected relay asks for a move to the relay with the key `target`, if that states less than `max_load`.
+    Redirect { target: ExchangeKey, max_load: u32 },
+    /// A distant viewer lacks its spare link.
+    Spare,
+    /// A relay with a rank below `rank_limit` may be available.
+    Preference { rank_limit: usize },
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -79,7 +73,7 @@ enum LinkState {
 /// A link that the owner uses.
 struct ActiveLink {
     id: LinkId,
-    contact: Contact,
+    candidate: Candidate,
     rank: usize,
     state: LinkState,
     monitor: LinkMonitor,
@@ -92,17 +86,20 @@ struct ActiveLink {
 }
 
 impl ActiveLink {
+    fn key(&self) -> ExchangeKey {
+        self.candidate.contact.key
+    }
+
     fn is_selected(&self) -> bool {
         self.state == LinkState::Selected
     }
 
-    /// Returns whether the relay is listed only at other addresses. The link serves until one of those does.
-    fn has_relay_moved(&self) -> bool {
-        matches!(self.departure, Some((FailoverReason::Unlisted, _))) && self.rank != usize::MAX
+    fn needs_replacement(&self) -> bool {
+        self.monitor.failure.is_some() || self.departure.is_some()
     }
 
-    fn needs_replacement(&self) -> bool {
-        self.monitor.has_failed() || self.departure.is_some()
+    fn is_sound(&self) -> bool {
+        !self.needs_replacement() && self.monitor.degradation.is_none()
     }
 }
 
@@ -110,25 +107,31 @@ impl ActiveLink {
 ///
 /// Each failover is counted in the endpoint's counters, under the name of its [`FailoverReason`].
 pub struct RelaySelector {
-    policy: SelectorPolicy,
-    /// The broadcast that handshakes ask about.
-    stream: Option<StreamId>,
-    /// The incarnation whose final bundle the owner lacks.
-    unfinished_incarnation: Option<Incarnation>,
-    trial_rate: Option<f64>,
-    is_sending_only: bool,
+    /// The broadcast whose [`Greeting`](crate::message::Greeting) every handshake asks for. A relay that lacks the stream
+    /// too is then no reason for a trial.
+    pub stream: Option<StreamId>,
+    /// The incarnation whose final bundle the owner lacks. A stalled relay that holds it is a reason for a trial.
+    pub unfinished_incarnation: Option<Incarnation>,
+    /// The bytes per second that the own link must carry for a comparison of relays. With a rate, a train precedes each
+    /// such trial, because a second subscription would congest a link that is narrow itself.
+    pub trial_rate: Option<f64>,
+    role: SelectorRole,
+    link_count: usize,
     candidates: CandidateList,
     /// In the order of their activation.
     links: Vec<ActiveLink>,
+    attempts: Vec<Attempt>,
     search: Search,
     refusals: Refusals,
     resumption_tokens: ResumptionTokens,
     /// Spaces the comparisons, because the cause of a degradation may be the own link.
     comparison_backoff: Backoff,
+    /// Spaces a viewer's attempts in other zones while the path to them is slow.
     remote_backoff: Backoff,
-    redirect: Option<Redirect>,
+    redirect: Option<Goal>,
     pinned: Option<LinkId>,
-    pinned_ping_delay: Duration,
+    /// How much further apart than usual the bundles on the pinned link are.
+    added_interval: Duration,
     is_relaxed: bool,
     next_check: Instant,
     last_failover: Option<FailoverReason>,
@@ -139,23 +142,24 @@ pub struct RelaySelector {
 
 impl RelaySelector {
     /// Returns a selector that starts connecting at its first `advance`.
-    pub fn new(policy: SelectorPolicy, candidates: impl IntoIterator<Item = Candidate>) -> Self {
+    pub fn new(role: SelectorRole, candidates: impl IntoIterator<Item = Candidate>) -> Self {
         let mut selector = Self {
-            policy,
             stream: None,
             unfinished_incarnation: None,
             trial_rate: None,
-            is_sending_only: false,
-            candidates: CandidateList::new(policy.prefers_earlier),
+            role,
+            link_count: role.get_link_count(),
+            candidates: CandidateList::default(),
             links: Vec::new(),
+            attempts: Vec::new(),
             search: Search::default(),
             refusals: Refusals::default(),
             resumption_tokens: ResumptionTokens::default(),
-            comparison_backoff: Backoff::new(if policy.is_child_relay() { MAX_RELAY_PAUSE } else { MAX_PAUSE }),
-            remote_backoff: Backoff::new(MAX_PAUSE),
+            comparison_backoff: Backoff::default(),
+            remote_backoff: Backoff::default(),
             redirect: None,
             pinned: None,
-            pinned_ping_delay: FAST_PING_DELAY,
+            added_interval: Duration::ZERO,
             is_relaxed: false,
             next_check: Instant::ZERO,
             last_failover: None,
@@ -166,81 +170,65 @@ impl RelaySelector {
         selector
     }
 
-    /// Makes every handshake ask for the relay's [`Greeting`](crate::message::Greeting) for the broadcast `stream`.
-    /// A relay that lacks the stream too is then no reason for a trial.
-    pub fn set_stream(&mut self, stream: StreamId) {
-        self.stream = Some(stream);
-    }
-
-    /// Sets the `incarnation` whose final bundle the owner lacks. A stalled relay that holds it is a reason for a trial.
-    pub fn set_unfinished_incarnation(&mut self, incarnation: Option<Incarnation>) {
-        self.unfinished_incarnation = incarnation;
-    }
-
-    /// Sets the bytes per second that the own link must carry for a comparison of relays. With a `rate`, a train
-    /// precedes each such trial, because a second subscription would congest a link that is narrow itself.
-    pub fn set_trial_rate(&mut self, rate: f64) {
-        self.trial_rate = Some(rate);
-    }
-
-    /// Returns whether the relay of `link` has announced its shutdown.
-    pub fn is_draining(&self, link: LinkId) -> bool {
-        self.find_index(link)
-            .is_some_and(|index| matches!(self.links[index].departure, Some((FailoverReason::Draining, _))))
-    }
-
-    /// Declares that the relays send no media to the owner, as for a publisher. A silence is then judged by more pings.
-    pub fn set_sending_only(&mut self) {
-        self.is_sending_only = true;
-    }
-
-    /// Returns the unverified header that the relay of the activated `link` has sent in its greeting, once.
-    pub fn take_header(&mut self, link: LinkId) -> Option<Box<Delegated<StreamHeader>>> {
-        self.links.iter_mut().find(|active_link| active_link.id == link)?.header.take()
-    }
-
     /// Replaces the candidates, best first. Links to relays that are no longer listed are replaced.
     pub fn set_candidates(&mut self, candidates: impl IntoIterator<Item = Candidate>) {
         self.candidates.replace(candidates);
         self.resumption_tokens.schedule_refresh();
-        self.update_ranks();
+        self.set_local_count(0);
     }
 
-    /// Marks the first `local_count` candidates as local. A search starts with them, and the selector moves to one
-    /// when it can. Without a call, all candidates are local.
+    /// Marks the first `local_count` of a viewer's candidates as local, or all with 0. A search starts with them, and the
+    /// selector moves to one when it can.
     pub fn set_local_count(&mut self, local_count: usize) {
-        self.candidates.local_count = if local_count == 0 { usize::MAX } else { local_count };
-        self.update_ranks();
-    }
-
-    /// Sets further relays, each with its addresses, that replace full ones: first for the local candidates, and then for
-    /// the others.
-    pub fn set_reserves(&mut self, reserves: [Vec<Vec<Candidate>>; 2]) {
-        self.candidates.set_reserves(reserves);
-    }
-
-    /// Keeps the candidates `contacts` even when they are full, because the client may be unable to reach the reserves.
-    pub fn set_permanent_contacts(&mut self, contacts: Vec<Contact>) {
-        self.candidates.permanent_contacts = contacts;
-    }
-
-    fn update_ranks(&mut self) {
+        if self.is_viewer() {
+            let entries = self.candidates.entries.iter_mut().enumerate();
+            entries.for_each(|(index, entry)| entry.rank = usize::from(local_count > 0 && index >= local_count));
+        }
         for link in &mut self.links {
-            link.rank = self.candidates.find_relay_rank(&link.contact).unwrap_or(usize::MAX);
-            if self.candidates.find_rank(&link.contact).is_none() {
-                link.departure.get_or_insert((FailoverReason::Unlisted, Instant::ZERO));
-            } else {
-                link.departure.take_if(|(reason, _)| *reason == FailoverReason::Unlisted);
+            let entry = self.candidates.find_entry(&link.candidate.contact);
+            let moved_entry = || self.candidates.entries.iter().find(|entry| entry.candidate.contact.key == link.key());
+            link.rank = entry.or_else(moved_entry).map_or(usize::MAX, |entry| entry.rank);
+            link.departure.take_if(|(reason, _)| *reason == FailoverReason::Unlisted);
+            match entry {
+                Some(entry) => link.candidate = entry.candidate,
+                None => link.departure = link.departure.or(Some((FailoverReason::Unlisted, Instant::ZERO))),
             }
         }
-        self.search.update_ranks(&self.candidates);
+        for attempt in &mut self.attempts {
+            attempt.rank =
+                self.candidates.find_entry(&attempt.candidate.contact).map_or(usize::MAX, |entry| entry.rank);
+        }
         self.next_check = Instant::ZERO;
     }
 
     /// Changes the number of healthy links to keep.
     pub fn set_link_count(&mut self, link_count: usize) {
-        self.policy.link_count = link_count.max(1);
-        self.next_check = Instant::ZERO;
+        if std::mem::replace(&mut self.link_count, link_count.max(1)) != link_count {
+            self.next_check = Instant::ZERO;
+        }
+    }
+
+    /// Marks `link` as the one that carries the owner's media, instead of the link that was pinned before. It stays
+    /// open even when it is replaced, and its silence is detected sooner.
+    pub fn pin(&mut self, link: Option<LinkId>) {
+        if std::mem::replace(&mut self.pinned, link) != link {
+            self.next_check = Instant::ZERO;
+        }
+    }
+
+    /// Declares that the bundles on the pinned link are `added_interval` further apart than usual.
+    pub fn set_added_interval(&mut self, added_interval: Duration) {
+        self.added_interval = added_interval;
+    }
+
+    /// Sets whether the stream has long bundles, so that its links need no ping sooner than a viewer's.
+    pub fn set_relaxed(&mut self, is_relaxed: bool) {
+        self.is_relaxed = is_relaxed;
+    }
+
+    /// Returns the unverified header that the relay of the activated `link` has sent in its greeting, once.
+    pub fn take_header(&mut self, link: LinkId) -> Option<Box<Delegated<StreamHeader>>> {
+        self.find_link_mut(link)?.header.take()
     }
 
     /// Returns whether progress has been reported on `link`.
@@ -255,7 +243,7 @@ impl RelaySelector {
 
     /// Returns the relay of the activated `link`.
     pub fn get_contact(&self, link: LinkId) -> Option<Contact> {
-        self.find_link(link).map(|link| link.contact)
+        self.find_link(link).map(|link| link.candidate.contact)
     }
 
     /// Returns the rank of the activated `link`, where 0 is the best.
@@ -265,40 +253,13 @@ impl RelaySelector {
 
     /// Returns whether the relay of the activated `link` is in the zone of the first candidate.
     pub fn is_in_first_zone(&self, link: LinkId) -> bool {
-        self.find_link(link).is_some_and(|link| self.candidates.is_in_first_zone(&link.contact))
+        let first = self.candidates.entries.first();
+        self.find_link(link).zip(first).is_some_and(|(link, first)| first.candidate.is_colocated(&link.candidate))
     }
 
     /// Returns whether `link` is selected, and not only on trial.
     pub fn is_selected(&self, link: LinkId) -> bool {
         self.find_link(link).is_some_and(ActiveLink::is_selected)
-    }
-
-    /// Iterates over all links, unfinished ones included.
-    pub fn links(&self) -> impl Iterator<Item = LinkId> + '_ {
-        self.active_links().chain(self.search.links())
-    }
-
-    /// Iterates over the activated links, oldest first.
-    pub fn active_links(&self) -> impl DoubleEndedIterator<Item = LinkId> + '_ {
-        self.links.iter().map(|link| link.id)
-    }
-
-    /// Returns the links that are proven and have not failed: the selected ones by rank, and then those on trial.
-    /// For an owner that only sends, a relay that has served badly follows the other selected ones.
-    pub fn get_healthy_links(&self, now: Instant, endpoint: &Endpoint) -> Vec<LinkId> {
-        let is_healthy = |link: &&ActiveLink| {
-            link.monitor.is_proven()
-                && (link.departure.is_none() || link.has_relay_moved())
-                && link.state != LinkState::Replaced
-                && endpoint
-                    .get_status(link.id)
-                    .is_some_and(|status| link.monitor.find_failure(now, &status.into()).is_none())
-        };
-        let mut healthy: Vec<_> = self.links.iter().filter(is_healthy).collect();
-        // An idle link does not show whether the fault remains, and the first link carries a publisher's whole stream.
-        let is_demoted = |link: &ActiveLink| self.is_sending_only && self.candidates.has_served_badly(&link.contact);
-        healthy.sort_by_key(|link| (!link.is_selected(), is_demoted(link), link.rank));
-        healthy.iter().map(|link| link.id).collect()
     }
 
     /// Returns whether `link` was activated for a comparison with a degraded link. The own link then has room for more
@@ -309,7 +270,53 @@ impl RelaySelector {
 
     /// Returns whether a degraded link is, or would be, compared with one to another relay.
     pub fn can_compare(&self, now: Instant) -> bool {
-        self.candidates.get_relay_count() > 1 && self.comparison_backoff.is_due(now)
+        self.candidates.relay_count > 1 && self.comparison_backoff.is_due(now)
+    }
+
+    /// Returns when the relay at `link` announced its drain, if it has.
+    pub fn get_drain_time(&self, link: LinkId) -> Option<Instant> {
+        self.find_link(link)?.departure.filter(|(reason, _)| *reason == FailoverReason::Draining).map(|(_, time)| time)
+    }
+
+    /// Returns when a full relay last refused the owner, unless a relay has served it since.
+    pub fn get_refusal_time(&self) -> Option<Instant> {
+        self.refusals.unserved.and(self.refusals.last_time)
+    }
+
+    /// Iterates over all links, unfinished ones included.
+    pub fn links(&self) -> impl Iterator<Item = LinkId> + '_ {
+        self.active_links().chain(self.attempts.iter().map(|attempt| attempt.link))
+    }
+
+    /// Iterates over the activated links, oldest first.
+    pub fn active_links(&self) -> impl DoubleEndedIterator<Item = LinkId> + '_ {
+        self.links.iter().map(|link| link.id)
+    }
+
+    /// Returns the links that are proven and have not failed: the selected ones by rank, and then those on trial.
+    /// A relay that drains or is unlisted counts only if there is no other.
+    pub fn get_healthy_links(&self, now: Instant, endpoint: &Endpoint) -> Vec<LinkId> {
+        let is_working = |link: &&ActiveLink| {
+            let has_failed = |status| link.monitor.find_failure(now, &status).is_some();
+            link.monitor.is_proven()
+                && link.state != LinkState::Replaced
+                && !endpoint.get_status(link.id).is_none_or(has_failed)
+        };
+        let mut links = Vec::from_iter(self.links.iter().filter(is_working));
+        // A relay that is listed at other addresses serves until one of those does.
+        let is_staying = |link: &&ActiveLink| {
+            link.departure.is_none_or(|(reason, _)| reason == FailoverReason::Unlisted && link.rank != usize::MAX)
+        };
+        if links.iter().any(is_staying) {
+            links.retain(is_staying);
+        }
+        // An idle link does not show whether a fault remains, and the first link carries a publisher's whole stream.
+        let is_demoted = |link: &ActiveLink| {
+            self.role == SelectorRole::Publisher
+                && self.candidates.get_history(&link.candidate.contact).last_fault.is_some()
+        };
+        links.sort_by_key(|link| (!link.is_selected(), is_demoted(link), link.rank));
+        links.iter().map(|link| link.id).collect()
     }
 
     /// Returns the reason of the latest failover, once.
@@ -319,15 +326,13 @@ impl RelaySelector {
 
     /// Follows the connection, the greeting and the end of this selector's links. Other events are ignored.
     pub fn handle_event(&mut self, now: Instant, event: &Event) {
-        match event {
-            Event::Connected { link, .. } => self.search.handle_connection(now, *link, &mut self.candidates),
-            Event::Datagram { link, payload } => self.search.handle_datagram(now, *link, payload),
-            Event::Closed { link, .. } => {
-                self.search.handle_closure(now, *link, &mut self.candidates);
-                if let Some(index) = self.find_index(*link) {
-                    self.record_departure(now, index, FailoverReason::Closed);
-                    self.remove_link(index);
-                }
+        match (event, self.find_index(event.link())) {
+            (Event::Closed { .. }, Some(index)) => {
+                self.record_departure(now, index, FailoverReason::Closed);
+                self.remove_link(index);
+            }
+            (Event::Connected { .. } | Event::Datagram { .. } | Event::Closed { .. }, None) => {
+                self.handle_attempt_event(now, event)
             }
             _ => return,
         }
@@ -336,13 +341,44 @@ impl RelaySelector {
 
     /// Records that the activated `link` has delivered what the owner needs from it, and that this was new at `time`.
     pub fn report_progress(&mut self, time: Instant, link: LinkId) {
-        if let Some(index) = self.find_index(link) {
-            let monitor = &mut self.links[index].monitor;
-            if !monitor.is_proven() {
-                self.next_check = Instant::ZERO;
-            }
-            monitor.record_progress(time);
-            self.refusals.record_service();
+        let Some(link) = self.find_link_mut(link) else { return };
+        let was_proven = link.monitor.is_proven();
+        link.monitor.record_progress(time);
+        self.refusals.record_service();
+        if !was_proven {
+            self.next_check = Instant::ZERO;
+        }
+    }
+
+    /// Records that a delivery on `link` was deficient. The link is degraded while such reports continue.
+    pub fn report_defect(&mut self, now: Instant, link: LinkId, reason: FailoverReason) {
+        let Some(link) = self.find_link_mut(link) else { return };
+        let had_defect = link.monitor.has_defect();
+        link.monitor.record_defect(now, reason);
+        if !had_defect {
+            self.next_check = now;
+        }
+    }
+
+    /// Treats `link` as failed while there is a `reason`. It stays unless another link does better.
+    pub fn set_suspicion(&mut self, link: LinkId, reason: Option<FailoverReason>) {
+        let Some(link) = self.find_link_mut(link) else { return };
+        if std::mem::replace(&mut link.monitor.declared_failure, reason) != reason {
+            self.next_check = Instant::ZERO;
+        }
+    }
+
+    /// Counts the lag of `link` from `now`, because the owner has come one step closer to progress.
+    pub fn restart_stall_timeout(&mut self, now: Instant, link: LinkId) {
+        self.find_link_mut(link).into_iter().for_each(|link| link.monitor.stall_start = now);
+    }
+
+    /// Gives the relay at `link`, which reports a fault of its own source, time to repair it: one more stall timeout,
+    /// and a longer comparison. Earlier comparisons say nothing about this fault.
+    pub fn handle_source_fault(&mut self, now: Instant, link: LinkId) {
+        self.find_link_mut(link).into_iter().for_each(|link| link.monitor.record_source_fault(now));
+        if self.is_selected(link) {
+            self.comparison_backoff.reset(now + TRIAL_DURATION);
         }
     }
 
@@ -351,92 +387,7 @@ impl RelaySelector {
         self.refusals.record_service();
     }
 
-    /// Asks the relay at `link`, which has accepted the owner's hello, for resumption tokens if that is due.
-    pub fn refresh_resumption_tokens(&mut self, now: Instant, link: LinkId, endpoint: &mut Endpoint) {
-        if let Some(request) = self.resumption_tokens.poll_request(now, link, self.candidates.iterate_keys()) {
-            endpoint.send(link, &request);
-        }
-    }
-
-    /// Stores the tokens of `grant`, if it answers the request on `link`. Later initiations carry their proofs.
-    pub fn handle_resumption_grant(&mut self, link: LinkId, grant: ResumptionGrant) {
-        self.resumption_tokens.handle_grant(link, grant);
-    }
-
-    /// Makes the owner a joiner again.
-    pub fn discard_resumption_tokens(&mut self) {
-        self.resumption_tokens = ResumptionTokens::default();
-    }
-
-    /// Returns the proof for the hello on the activated `link`, if there is a token for its relay.
-    pub fn create_resumption_proof(&self, link: LinkId, endpoint: &Endpoint) -> Option<ResumptionProof> {
-        let token = self.resumption_tokens.get_token(self.get_contact(link)?.key)?;
-        Some(token.create_proof(&endpoint.get_channel_binding(link)?))
-    }
-
-    /// Returns when a full relay last refused the owner, unless a relay has served it since.
-    pub fn get_refusal_time(&self) -> Option<Instant> {
-        self.refusals.get_unserved_time()
-    }
-
-    /// A child relay never slows down, because its whole audience waits for it.
-    fn record_full_relay(&mut self, now: Instant) {
-        if !self.policy.is_child_relay() {
-            self.refusals.record_refusal(now, self.links.iter().any(|link| !link.monitor.has_failed()));
-        }
-    }
-
-    /// Counts the stall timeout of `link` from `now`, because the owner has come one step closer to progress.
-    pub fn restart_stall_timeout(&mut self, now: Instant, link: LinkId) {
-        if let Some(index) = self.find_index(link) {
-            self.links[index].monitor.restart_stall_timeout(now);
-        }
-    }
-
-    /// Gives the relay at `link`, which reports a fault of its own source, time to repair it: one more stall timeout,
-    /// counted from `now` at the latest, and a longer comparison. Earlier comparisons say nothing about this fault.
-    pub fn handle_source_fault(&mut self, now: Instant, link: LinkId) {
-        if let Some(index) = self.find_index(link) {
-            self.links[index].monitor.record_source_fault(now);
-            if self.links[index].is_selected() && !self.policy.prefers_earlier {
-                self.comparison_backoff.reset(NARROW_LINK_PAUSE);
-            }
-        }
-    }
-
-    /// Treats `link` as failed until [`clear_suspicion`](Self::clear_suspicion). It stays unless another link does better.
-    pub fn suspect(&mut self, link: LinkId, reason: FailoverReason) {
-        if let Some(index) = self.find_index(link) {
-            self.links[index].monitor.suspect(reason);
-            self.next_check = Instant::ZERO;
-        }
-    }
-
-    /// Ends the effect of [`suspect`](Self::suspect).
-    pub fn clear_suspicion(&mut self, link: LinkId) {
-        if let Some(index) = self.find_index(link) {
-            self.links[index].monitor.clear_suspicion();
-        }
-    }
-
-    /// Records that a delivery on `link` was deficient. The link is suspect while such reports continue.
-    pub fn report_defect(&mut self, now: Instant, link: LinkId, reason: FailoverReason) {
-        if let Some(index) = self.find_index(link) {
-            let monitor = &mut self.links[index].monitor;
-            if !monitor.has_defect() {
-                self.next_check = now;
-            }
-            monitor.record_defect(now, reason);
-        }
-    }
-
-    /// Returns when the relay at `link` announced its drain, if it has.
-    pub fn get_drain_time(&self, link: LinkId) -> Option<Instant> {
-        let (reason, time) = self.find_link(link)?.departure?;
-        (reason == FailoverReason::Draining).then_some(time)
-    }
-
-    /// Replaces `link`. A proven link of a draining relay stays until its replacement is proven.
+    /// Replaces `link`. A draining relay serves on until its replacement does.
     pub fn handle_refusal(
         &mut self,
         now: Instant,
@@ -446,23 +397,30 @@ impl RelaySelector {
         endpoint: &mut Endpoint,
     ) {
         let Some(index) = self.find_index(link) else { return };
-        self.candidates.record_retry_after(now, &self.links[index].contact, retry_after_ms);
+        let contact = self.links[index].candidate.contact;
         tracing::debug!(?link, ?refusal, retry_after_ms, "the relay sent a refusal");
-        match refusal {
-            Refusal::Draining => self.candidates.record_response(&self.links[index].contact, Response::Absence),
-            Refusal::Full => self.candidates.record_response(&self.links[index].contact, Response::Overload),
-            _ => {}
-        }
-        if refusal == Refusal::Draining && self.links[index].monitor.is_proven() {
-            // A repeated refusal must not extend the timeouts that start at `drain_time`.
-            let drain_time = self.get_drain_time(link).unwrap_or(now);
-            self.links[index].departure = Some((FailoverReason::Draining, drain_time));
+        if refusal == Refusal::Draining {
+            // A repeated refusal must not extend the timeouts that start at the drain's time.
+            self.links[index].departure = Some((FailoverReason::Draining, self.get_drain_time(link).unwrap_or(now)));
             self.next_check = now;
         } else {
             self.reject(now, link, FailoverReason::Refused, endpoint);
         }
-        if refusal == Refusal::Full {
-            self.record_full_relay(now);
+        let response = match refusal {
+            Refusal::Draining => Response::Absence,
+            Refusal::Full => Response::Overload,
+            _ => Response::Greeting,
+        };
+        self.record_refusal(now, &contact, response, retry_after_ms);
+    }
+
+    fn record_refusal(&mut self, now: Instant, contact: &Contact, response: Response, retry_after_ms: u16) {
+        // A capacity refusal is not authenticated, so it cannot exclude a relay for long.
+        let retry_after = Duration::from_millis(retry_after_ms.into()).min(MAX_ROUND_INTERVAL);
+        self.candidates.record_refusal(now, contact, response, retry_after);
+        // A child relay never slows down, because its whole audience waits for it.
+        if response == Response::Overload && self.role != SelectorRole::ChildRelay {
+            self.refusals.record_refusal(now, self.has_working_link());
         }
     }
 
@@ -470,49 +428,45 @@ impl RelaySelector {
     /// `max_load` and delivers as well.
     pub fn handle_redirect(&mut self, now: Instant, link: LinkId, target: ExchangeKey, max_load: u32) {
         // A move on a link that loses frames by itself would lose more. A congested relay omits layers, though.
-        let lacks_layer =
-            |link: &ActiveLink| matches!(link.monitor.suspicion(), Some((FailoverReason::MissingLayer, _)));
-        if self
-            .find_link(link)
-            .is_some_and(|link| link.is_selected() && (link.monitor.is_flawless(now) || lacks_layer(link)))
-        {
+        let can_move = |link: &ActiveLink| {
+            link.monitor.is_stable(now)
+                || matches!(link.monitor.get_suspicion(), Some((FailoverReason::MissingLayer, _)))
+        };
+        if self.is_selected(link) && self.find_link(link).is_some_and(can_move) {
             tracing::debug!(?link, max_load, "the relay asked for a move");
-            self.redirect.get_or_insert(Redirect { link, target, max_load });
+            self.redirect.get_or_insert(Goal::Redirect { target, max_load });
             self.next_check = now;
         }
     }
 
-    /// Marks `link` as the one that carries the owner's media, instead of the link that was pinned before. It stays
-    /// open even when it is replaced, and its silence is detected sooner.
-    pub fn pin(&mut self, link: Option<LinkId>) {
-        if self.pinned != link {
-            self.pinned = link;
-            self.next_check = Instant::ZERO;
-        }
-    }
-
-    /// Declares that the bundles on the pinned link are `added_interval` further apart than usual.
-    pub fn set_added_interval(&mut self, added_interval: Duration) {
-        self.pinned_ping_delay = FAST_PING_DELAY + added_interval;
+    /// Commits to leaving the selected `link` for the newest trial, if that is a planned move. Returns whether it is.
+    /// The owner may then end the subscription on `link` at once, which a link without room for two copies needs.
+    pub fn commit_move(&mut self, now: Instant, link: LinkId) -> bool {
+        let reason = match self.search.goal {
+            Some(Goal::Redirect { .. }) => Some(FailoverReason::Rebalance),
+            Some(Goal::Preference { .. }) => Some(FailoverReason::Preference),
+            _ => None,
+        };
+        let Some(link) = self.find_link_mut(link) else { return false };
+        link.departure = link.departure.or(reason.map(|reason| (reason, now)));
+        link.departure.is_some()
     }
 
     /// Closes `link` at once and avoids its relay for a while.
     pub fn reject(&mut self, now: Instant, link: LinkId, reason: FailoverReason, endpoint: &mut Endpoint) {
         if let Some(index) = self.find_index(link) {
             self.record_departure(now, index, reason);
-            self.close_link(index, endpoint);
+            endpoint.close(self.remove_link(index));
             self.fill_vacancies();
-            self.search.make_round_due(now);
-            self.next_check = now;
+            (self.search.next_round, self.next_check) = (now, now);
         }
     }
 
     /// Closes every link and makes no more.
     pub fn close(&mut self, endpoint: &mut Endpoint) {
+        self.links().for_each(|link| endpoint.close(link));
         self.candidates.replace([]);
-        self.events.clear();
-        self.links.drain(..).for_each(|link| endpoint.close(link.id));
-        self.search.close_attempts(endpoint);
+        (self.links, self.attempts, self.events) = Default::default();
     }
 
     /// Returns the next change.
@@ -522,38 +476,75 @@ impl RelaySelector {
 
     /// Returns when [`advance`](Self::advance) has work.
     pub fn poll_timeout(&self) -> Option<Instant> {
-        (self.candidates.get_relay_count() > 0 || self.links().next().is_some()).then_some(self.next_check)
+        (self.candidates.relay_count > 0 || self.links().next().is_some()).then_some(self.next_check)
     }
 
-    /// Opens, activates and closes links as their health requires.
+    /// Opens, activates and closes links as their condition requires.
     pub fn advance(&mut self, now: Instant, endpoint: &mut Endpoint) {
         if now < self.next_check {
             return;
         }
         self.update_monitors(now, endpoint);
-        self.fill_vacancies();
-        while let Some((index, reason)) = self.find_replaced_link(now) {
-            self.record_departure(now, index, reason);
-            self.links[index].state = LinkState::Replaced;
-            self.fill_vacancies();
-        }
-        let goal = self.update_goal(now);
-        self.close_surplus_links(now, goal, endpoint);
+        self.replace_links(now);
+        self.update_goal(now);
+        self.close_surplus_links(now, endpoint);
         // The end of a trial may have started a pause.
-        let goal = self.update_goal(now);
-        let search_time = self.advance_search(now, goal, endpoint);
+        self.update_goal(now);
+        let search_time = self.advance_search(now, endpoint);
         self.uncounted_failovers.drain(..).for_each(|reason| endpoint.counters_mut().increment(reason));
 
         let get_check_time = |link: &ActiveLink| {
-            let is_settled = link.is_selected()
-                && link.monitor.suspicion().is_none()
-                && !link.monitor.has_defect()
-                && link.departure.is_none();
+            let is_settled = link.is_selected() && link.is_sound() && !link.monitor.has_defect();
             let failure_time = Some(link.monitor.get_failure_time()).filter(|time| *time > now);
             failure_time.filter(|time| is_settled || *time < now + CHECK_INTERVAL).unwrap_or(now + CHECK_INTERVAL)
         };
         self.next_check =
             self.links.iter().map(get_check_time).chain(search_time).min().unwrap_or(now + CHECK_INTERVAL);
+    }
+
+    fn update_monitors(&mut self, now: Instant, endpoint: &mut Endpoint) {
+        // A call's party pings its standbys by itself as soon as a packet is overdue on the pinned link.
+        let are_standbys_idle = self.role == SelectorRole::CallParty
+            && self.pinned.and_then(|link| self.find_link(link)).is_some_and(ActiveLink::is_sound);
+        for link in &mut self.links {
+            let ping_delay = match link.state {
+                // A trial without media needs the pings to measure its loss.
+                LinkState::Trial if self.role.get_stall_timeout().is_none() => FAST_PING_DELAY,
+                _ if self.is_relaxed => SLOW_PING_DELAY,
+                _ if self.pinned == Some(link.id) => FAST_PING_DELAY + self.added_interval,
+                // A parent relay sends every bundle at once.
+                _ if self.role == SelectorRole::ChildRelay => FAST_PING_DELAY,
+                _ if are_standbys_idle && link.monitor.estimate_loss().is_some() => IDLE_PING_DELAY,
+                _ => SLOW_PING_DELAY,
+            };
+            if link.monitor.set_ping_delay(now, ping_delay) {
+                endpoint.set_ping_delay(link.id, ping_delay);
+            }
+            let previous_suspicion = link.monitor.get_suspicion();
+            endpoint.get_status(link.id).into_iter().for_each(|status| link.monitor.update(now, status));
+            if link.monitor.get_suspicion() != previous_suspicion {
+                let reason = link.monitor.get_suspicion().map(|(reason, _)| reason);
+                tracing::debug!(link = ?link.id, ?reason, "the suspicion about the link changed");
+            }
+        }
+    }
+
+    fn is_viewer(&self) -> bool {
+        self.role == SelectorRole::Viewer
+    }
+
+    /// Returns whether `rank` is that of a relay outside a viewer's zone.
+    fn is_remote(&self, rank: usize) -> bool {
+        self.is_viewer() && rank > 0
+    }
+
+    /// Returns whether a relay that is not remote is reachable, whatever it delivers.
+    fn has_local_link(&self) -> bool {
+        self.links.iter().any(|link| !self.is_remote(link.rank) && !link.monitor.is_silent())
+    }
+
+    fn has_working_link(&self) -> bool {
+        self.links.iter().any(|link| link.monitor.failure.is_none())
     }
 
     fn find_index(&self, id: LinkId) -> Option<usize> {
@@ -564,57 +555,31 @@ impl RelaySelector {
         self.links.iter().find(|link| link.id == id)
     }
 
-    fn selected_links(&self) -> impl Iterator<Item = &ActiveLink> {
-        self.links.iter().filter(|link| link.is_selected())
+    fn find_link_mut(&mut self, id: LinkId) -> Option<&mut ActiveLink> {
+        self.links.iter_mut().find(|link| link.id == id)
     }
 
-    /// Sets whether the stream has long bundles, so that its links need no ping sooner than a viewer's.
-    pub fn set_relaxed(&mut self, is_relaxed: bool) {
-        self.is_relaxed = is_relaxed;
+    fn selected_links(&self) -> impl Iterator<Item = &ActiveLink> {
+        self.links.iter().filter(|link| link.is_selected())
     }
 
     fn trial_links(&self) -> impl Iterator<Item = &ActiveLink> {
         self.links.iter().filter(|link| link.state == LinkState::Trial)
     }
 
-    fn update_monitors(&mut self, now: Instant, endpoint: &mut Endpoint) {
-        // A parent relay sends every bundle at once.
-        let is_unbatched = self.policy.is_child_relay();
-        for link in &mut self.links {
-            let is_pinned = self.pinned == Some(link.id);
-            // An idle trial needs the pings to measure its loss.
-            let is_idle_trial = link.state == LinkState::Trial && self.policy.stall_timeout.is_none();
-            let unpinned_delay = if is_unbatched || is_idle_trial { FAST_PING_DELAY } else { SLOW_PING_DELAY };
-            let ping_delay = match is_pinned {
-                _ if self.is_relaxed && !is_idle_trial => SLOW_PING_DELAY,
-                true => self.pinned_ping_delay,
-                false => unpinned_delay,
-            };
-            if link.monitor.ping_delay() != ping_delay {
-                link.monitor.set_ping_delay(now, ping_delay);
-                endpoint.set_ping_delay(link.id, ping_delay);
-            }
-            link.monitor.is_idle = self.is_sending_only;
-            if let Some(status) = endpoint.get_status(link.id) {
-                let previous_suspicion = link.monitor.suspicion();
-                link.monitor.update(now, status.into());
-                match link.monitor.suspicion() {
-                    suspicion if suspicion == previous_suspicion => {}
-                    Some((reason, _)) => tracing::debug!(link = ?link.id, ?reason, "the link is suspect"),
-                    None => tracing::debug!(link = ?link.id, "the link recovered"),
-                }
-            }
-        }
+    fn remove_link(&mut self, index: usize) -> LinkId {
+        let link = self.links.remove(index).id;
+        self.resumption_tokens.remove_link(link);
+        self.events.push_back(SelectorEvent::Released(link));
+        link
     }
 
-    fn close_link(&mut self, index: usize, endpoint: &mut Endpoint) {
-        endpoint.close(self.links[index].id);
-        self.remove_link(index);
-    }
-
-    fn remove_link(&mut self, index: usize) {
-        let link = self.links.remove(index);
-        self.resumption_tokens.remove_link(link.id);
-        self.events.push_back(SelectorEvent::Released(link.id));
+    /// Delays the next attempt on `contact`. A viewer tries its next worker, which may have room.
+    fn record_failure(&mut self, now: Instant, contact: Contact, is_fault: bool) {
+        let steering_step = u8::from(self.is_viewer());
+        self.candidates.update_entry(&contact, |entry| {
+            entry.history.record_failure(now, is_fault);
+            entry.candidate.steering = entry.candidate.steering.wrapping_add(steering_step);
+        });
     }
 }

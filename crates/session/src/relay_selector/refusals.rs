@@ -1,33 +1,25 @@
 //! How a client slows down while relays are full. The clients that wait would otherwise keep them overloaded.
 
 use std::hash::BuildHasher;
-use std::time::Duration;
 
 use blindrelay_proto::Instant;
 use blindrelay_proto::timeouts::MAX_RESUME_DURATION;
 use blindrelay_transport::LinkId;
 use rustc_hash::FxBuildHasher;
 
-/// For this long after a refusal, a client sends no redundant copies of an initiation.
-const REFUSAL_LIFETIME: Duration = Duration::from_secs(10);
+use super::backoff::QUIET_DURATION;
+
 /// A client waits once it has had as many refusals as there are relays, but at least this many, because another worker
 /// of the same relay may have room. It also waits from `MAX_RESUME_DURATION` after the first one.
 const MIN_REFUSAL_COUNT: usize = 4;
-/// A waiting client tries all relays in this time, with a mean interval between its handshakes within these limits.
-const CYCLE_DURATION: Duration = Duration::from_secs(3);
-const MIN_ATTEMPT_INTERVAL: Duration = Duration::from_millis(200);
-const MAX_ATTEMPT_INTERVAL: Duration = Duration::from_secs(1);
-/// Each interval differs from the mean by up to this share, which spreads the viewers that were shed together.
-const JITTER_SHARE: f64 = 0.25;
 
 /// The refusals for lack of capacity.
 #[derive(Default)]
 pub(super) struct Refusals {
-    last_time: Option<Instant>,
+    pub last_time: Option<Instant>,
     /// The time of the first one, and their number, since a relay last served the client.
-    unserved_since: Option<Instant>,
-    unserved_count: usize,
-    next_attempt: Instant,
+    pub unserved: Option<(Instant, usize)>,
+    pub next_attempt: Instant,
 }
 
 impl Refusals {
@@ -35,8 +27,7 @@ impl Refusals {
     pub fn record_refusal(&mut self, now: Instant, is_served: bool) {
         self.last_time = Some(now);
         if !is_served {
-            self.unserved_since.get_or_insert(now);
-            self.unserved_count += 1;
+            self.unserved.get_or_insert((now, 0)).1 += 1;
         }
     }
 
@@ -45,33 +36,22 @@ impl Refusals {
         *self = Self { last_time: self.last_time, ..Self::default() };
     }
 
-    /// Returns the time of the latest refusal, unless a relay has served the client since.
-    pub fn get_unserved_time(&self) -> Option<Instant> {
-        self.unserved_since.and(self.last_time)
-    }
-
     pub fn has_recent_refusal(&self, now: Instant) -> bool {
-        self.last_time.is_some_and(|time| now < time + REFUSAL_LIFETIME)
+        self.last_time.is_some_and(|time| now < time + QUIET_DURATION)
     }
 
-    /// Returns whether the client waits for capacity among `relay_count` relays. The wait ends with `REFUSAL_LIFETIME`
-    /// too, because the client must find relays quickly after an outage.
+    /// Returns whether the client waits for capacity among `relay_count` relays. That ends without refusals too,
+    /// because the client must find relays quickly after an outage.
     pub fn is_waiting(&self, now: Instant, relay_count: usize) -> bool {
-        self.has_recent_refusal(now)
-            && (self.unserved_count >= relay_count.max(MIN_REFUSAL_COUNT)
-                || self.unserved_since.is_some_and(|since| now >= since + MAX_RESUME_DURATION))
+        let is_lasting =
+            |(since, count)| count >= relay_count.max(MIN_REFUSAL_COUNT) || now >= since + MAX_RESUME_DURATION;
+        self.has_recent_refusal(now) && self.unserved.is_some_and(is_lasting)
     }
 
-    pub fn is_attempt_due(&self, now: Instant) -> bool {
-        now >= self.next_attempt
-    }
-
-    /// Records the start of the handshake of `link`, whose ID is random for each client.
-    pub fn record_attempt(&mut self, now: Instant, link: LinkId, relay_count: usize) {
-        if self.is_waiting(now, relay_count) {
-            let interval = (CYCLE_DURATION / relay_count as u32).clamp(MIN_ATTEMPT_INTERVAL, MAX_ATTEMPT_INTERVAL);
-            let jitter = f64::from(FxBuildHasher.hash_one(link) as i8) / 128.0 * JITTER_SHARE;
-            self.next_attempt = now + interval.mul_f64(1.0 + jitter);
-        }
+    /// Spaces the attempts of a waiting client, which tries 3 to 15 relays in `MAX_RESUME_DURATION`. The random ID of
+    /// `link` varies the interval by up to a quarter, which spreads the viewers that were shed together.
+    pub fn schedule_attempt(&mut self, now: Instant, link: LinkId, relay_count: usize) {
+        let jitter = f64::from(FxBuildHasher.hash_one(link) as i8) / 512.0;
+        self.next_attempt = now + (MAX_RESUME_DURATION / relay_count.clamp(3, 15) as u32).mul_f64(1.0 + jitter);
     }
 }

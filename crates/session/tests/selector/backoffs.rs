@@ -5,10 +5,10 @@ use std::time::Duration;
 use blindrelay_net::impairment::LinkProfile;
 use blindrelay_proto::timeouts::MAX_RESUME_DURATION;
 use blindrelay_session::message::{Message, Refusal, Supply};
-use blindrelay_session::{Candidate, MessageEndpoint};
+use blindrelay_session::{MessageEndpoint, SelectorRole};
 
 use crate::SEEDS;
-use crate::network::{Network, RANKED_POLICY, Relay, VIEWER_POLICY, create_profile};
+use crate::network::{Network, Relay, create_profile};
 
 fn set_supply(relay: &mut Relay, supply: Supply) {
     relay.supply = supply;
@@ -18,7 +18,7 @@ fn set_supply(relay: &mut Relay, supply: Supply) {
 #[test]
 fn waiting_viewer_leaves_a_cut_off_relay_within_3_s_of_the_start() {
     for (seed, local_count) in SEEDS.zip([1, 4].into_iter().cycle()) {
-        let mut network = Network::new(VIEWER_POLICY, 4, seed);
+        let mut network = Network::new(SelectorRole::Viewer, 4, seed);
         network.selector.set_local_count(local_count);
         network.relays.iter_mut().for_each(|relay| set_supply(relay, Supply::Stalled));
         network.run_for_ms(100_000 + seed * 450);
@@ -35,7 +35,7 @@ fn waiting_viewer_leaves_a_cut_off_relay_within_3_s_of_the_start() {
 #[test]
 fn waiting_viewer_leaves_a_cut_off_zone_within_3_s_of_the_start() {
     for seed in SEEDS {
-        let mut network = Network::new(VIEWER_POLICY, 8, seed);
+        let mut network = Network::new(SelectorRole::Viewer, 8, seed);
         network.set_zones(4);
         network.selector.set_local_count(seed as usize % 2 * 4);
         network.relays.iter_mut().for_each(|relay| set_supply(relay, Supply::Stalled));
@@ -51,7 +51,7 @@ fn waiting_viewer_leaves_a_cut_off_zone_within_3_s_of_the_start() {
 /// Returns a viewer that has waited long enough to poll, and the index of its relay. Relays 0 to 2 are in its zone, and
 /// relays 3 to 5 in another.
 fn create_waiting_viewer(seed: u64) -> (Network, usize) {
-    let mut network = Network::new(VIEWER_POLICY, 6, seed);
+    let mut network = Network::new(SelectorRole::Viewer, 6, seed);
     network.set_zones(3);
     network.relays.iter_mut().for_each(|relay| set_supply(relay, Supply::Stalled));
     network.run_for_ms(25_000 + seed * 450);
@@ -108,7 +108,7 @@ fn waiting_viewer_stays_in_its_zone_if_its_neighbors_get_the_stream_500_ms_late(
 #[test]
 fn relay_that_has_restarted_replaces_a_draining_one_at_once() {
     for seed in SEEDS {
-        let mut network = Network::start(RANKED_POLICY, 2, seed);
+        let mut network = Network::start(SelectorRole::CallParty, 2, seed);
         network.relays[1].is_running = false;
         network.run_for_ms(40_000 + seed * 900);
         network.relays[1].is_running = true;
@@ -121,9 +121,9 @@ fn relay_that_has_restarted_replaces_a_draining_one_at_once() {
 
 /// Returns a viewer whose own link has just recovered from a long narrow period, and whose relay still omits a layer.
 fn create_recovered_viewer(seed: u64) -> (Network, usize) {
-    let mut network = Network::start(VIEWER_POLICY, 4, seed);
+    let mut network = Network::start(SelectorRole::Viewer, 4, seed);
     let index = network.get_healthy_relays()[0];
-    network.selector.set_trial_rate(200_000.0);
+    network.selector.trial_rate = Some(200_000.0);
     network.set_own_link(LinkProfile { bandwidth_kbps: 400.0, ..create_profile(0.0, 40.0) });
     network.relays[index].supply = Supply::Incomplete;
     network.run_for_ms(90_000 + seed * 1000);
@@ -153,7 +153,7 @@ fn viewer_measures_a_narrow_link_again_within_18_s() {
 #[test]
 fn viewer_leaves_a_dead_zone_of_48_addresses_within_3_s() {
     for seed in SEEDS {
-        let mut network = Network::new(VIEWER_POLICY, 60, seed);
+        let mut network = Network::new(SelectorRole::Viewer, 60, seed);
         network.selector.set_local_count(48);
         network.run_for_ms(3000);
         network.max_gap = Duration::ZERO;
@@ -164,14 +164,47 @@ fn viewer_leaves_a_dead_zone_of_48_addresses_within_3_s() {
 }
 
 #[test]
-fn viewer_finds_a_reserve_when_all_candidates_are_dead() {
+fn viewer_finds_the_last_of_eight_relays() {
     for seed in SEEDS {
-        let mut network = Network::new(VIEWER_POLICY, 8, seed);
-        let create_candidates = |relay: &Relay| vec![Candidate { contact: relay.contact, steering: 0, zone: None }];
-        network.selector.set_candidates(network.relays[..4].iter().flat_map(create_candidates));
-        network.selector.set_reserves([network.relays[4..].iter().map(create_candidates).collect(), Vec::new()]);
+        let mut network = Network::new(SelectorRole::Viewer, 8, seed);
         network.relays[..7].iter_mut().for_each(|relay| relay.is_running = false);
         network.run_for_ms(3000);
         assert_eq!(network.get_healthy_relays(), [7], "seed {seed}");
+    }
+}
+
+#[test]
+fn publisher_regains_its_standby_after_both_relays_were_silent() {
+    for (seed, delay_ms) in SEEDS.zip((0..).step_by(100)) {
+        let mut network = Network::start(SelectorRole::Publisher, 2, seed);
+        network.relays.iter_mut().for_each(|relay| relay.is_running = false);
+        network.run_for_ms(1600);
+        network.relays[0].is_running = true;
+        network.run_for_ms(delay_ms);
+        network.relays[1].is_running = true;
+        network.run_for_ms(4000);
+        assert_eq!((network.get_healthy_relays(), network.selector.links().count()), (vec![0, 1], 2), "seed {seed}");
+    }
+}
+
+/// With 40,000 viewers on 60 relays, 3 handshakes a second from each are the 2,000 that a relay's worker accepts.
+#[test]
+fn audience_of_a_stalled_publisher_subscribes_nowhere_and_starts_few_handshakes() {
+    for seed in SEEDS {
+        let mut network = Network::new(SelectorRole::Viewer, 60, seed);
+        network.set_zones(if seed % 2 == 0 { 3 } else { 60 });
+        network.run_for_ms(2000);
+        network.relays.iter_mut().for_each(|relay| set_supply(relay, Supply::Stalled));
+        network.activation_count = 0;
+        let counts = [2000, 3000, 25_000].map(|duration_ms| {
+            let initial_count = network.attempted_links.len();
+            network.run_for_ms(duration_ms);
+            (network.attempted_links.len() - initial_count) as f64 * 1000.0 / duration_ms as f64
+        });
+        assert!(
+            counts[0] <= 3.0 && counts[1] <= 3.0 && counts[2] <= 1.2,
+            "seed {seed}: {counts:?} handshakes a second"
+        );
+        assert_eq!(network.activation_count, 0);
     }
 }

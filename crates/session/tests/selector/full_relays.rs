@@ -1,10 +1,10 @@
 //! What a viewer costs the relays that do not serve it.
 
-use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::{Message, Refusal};
+use blindrelay_session::{MessageEndpoint, SelectorRole};
 use blindrelay_transport::RefusalHint;
 
-use crate::network::{Network, VIEWER_POLICY};
+use crate::network::Network;
 
 fn set_full(network: &mut Network, index: usize, is_full: bool) {
     let limit = if is_full { 0 } else { usize::MAX };
@@ -22,7 +22,7 @@ fn count_datagrams(network: &mut Network) -> usize {
 fn refused_viewer_causes_no_handshake_and_few_datagrams_and_finds_the_one_relay_with_room() {
     for (relay_count, max_datagram_count) in [(1, 25), (4, 35), (24, 110)] {
         for seed in 0..10 {
-            let mut network = Network::new(VIEWER_POLICY, relay_count, seed);
+            let mut network = Network::new(SelectorRole::Viewer, relay_count, seed);
             (0..relay_count.into()).for_each(|index| set_full(&mut network, index, true));
             network.run_for_ms(3000);
             let datagram_count = count_datagrams(&mut network);
@@ -42,7 +42,7 @@ fn refused_viewer_causes_no_handshake_and_few_datagrams_and_finds_the_one_relay_
 #[test]
 fn one_full_relay_does_not_slow_the_search_for_others() {
     for seed in 0..10 {
-        let mut network = Network::new(VIEWER_POLICY, 12, seed);
+        let mut network = Network::new(SelectorRole::Viewer, 12, seed);
         set_full(&mut network, 0, true);
         network.relays[1..11].iter_mut().for_each(|relay| relay.is_running = false);
         network.run_for_ms(600);
@@ -53,7 +53,7 @@ fn one_full_relay_does_not_slow_the_search_for_others() {
 #[test]
 fn unanswered_viewer_slows_down() {
     for (relay_count, max_datagram_count) in [(1, 240), (4, 280)] {
-        let mut network = Network::new(VIEWER_POLICY, relay_count, 1);
+        let mut network = Network::new(SelectorRole::Viewer, relay_count, 1);
         network.relays.iter_mut().for_each(|relay| relay.is_hearing = false);
         network.run_for_ms(9000);
         let datagram_count = count_datagrams(&mut network);
@@ -63,7 +63,7 @@ fn unanswered_viewer_slows_down() {
 
 #[test]
 fn relay_keeps_free_slots_for_the_waiting_viewers_of_its_zone() {
-    let mut network = Network::new(VIEWER_POLICY, 2, 1);
+    let mut network = Network::new(SelectorRole::Viewer, 2, 1);
     network.relays[0].is_running = false;
     set_full(&mut network, 1, true);
     network.run_for_ms(200);
@@ -79,7 +79,7 @@ fn relay_keeps_free_slots_for_the_waiting_viewers_of_its_zone() {
 #[test]
 fn false_steering_hints_at_most_double_the_attempts_and_hide_no_relay() {
     for seed in 0..10 {
-        let mut network = Network::new(VIEWER_POLICY, 4, seed);
+        let mut network = Network::new(SelectorRole::Viewer, 4, seed);
         for index in 0..4 {
             set_full(&mut network, index, true);
             network.relays[index]
@@ -98,7 +98,7 @@ fn false_steering_hints_at_most_double_the_attempts_and_hide_no_relay() {
 #[test]
 fn viewer_obeys_retry_after_of_a_capacity_refusal_for_at_most_8_s() {
     for (retry_after_ms, expected_wait_ms) in [(4000, 4000), (u16::MAX, 8000)] {
-        let mut network = Network::new(VIEWER_POLICY, 1, 1);
+        let mut network = Network::new(SelectorRole::Viewer, 1, 1);
         set_full(&mut network, 0, true);
         network.relays[0].endpoint.set_refusal_hint(RefusalHint { retry_after_ms, ..RefusalHint::default() });
         network.run_for_ms(200);
@@ -112,7 +112,7 @@ fn viewer_obeys_retry_after_of_a_capacity_refusal_for_at_most_8_s() {
 
 #[test]
 fn viewer_obeys_retry_after_of_a_refusal_on_its_link() {
-    let mut network = Network::new(VIEWER_POLICY, 1, 1);
+    let mut network = Network::new(SelectorRole::Viewer, 1, 1);
     network.run_for_ms(1000);
     let relay = &mut network.relays[0];
     relay.initiation_count = 0;

@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use blindrelay_net::impairment::LinkProfile;
 use blindrelay_session::message::{FULL_LOAD, Message, Refusal, Supply};
-use blindrelay_session::{FailoverReason, MessageEndpoint};
+use blindrelay_session::{FailoverReason, MessageEndpoint, SelectorRole};
 
-use crate::network::{Network, RANKED_POLICY, VIEWER_POLICY, create_profile};
+use crate::network::{Network, create_profile};
 
 const SEEDS: Range<u64> = 0..20;
 
@@ -20,7 +20,7 @@ const SEEDS: Range<u64> = 0..20;
 fn check_viewers(check: impl Fn(&mut Network, usize)) {
     for seed in SEEDS {
         println!("seed {seed}");
-        let mut network = Network::start(VIEWER_POLICY, 4, seed);
+        let mut network = Network::start(SelectorRole::Viewer, 4, seed);
         let index = network.get_healthy_relays()[0];
         check(&mut network, index);
     }
@@ -90,7 +90,7 @@ fn slow_relay_is_replaced() {
 #[test]
 fn relay_that_omits_a_layer_is_replaced() {
     check_viewers(|network, index| {
-        network.selector.set_trial_rate(200_000.0);
+        network.selector.trial_rate = Some(200_000.0);
         network.relays[index].supply = Supply::Incomplete;
         assert_failover(network, index, 3000, FailoverReason::MissingLayer);
         assert!(network.max_gap <= Duration::from_millis(50), "{:?}", network.max_gap);
@@ -100,7 +100,7 @@ fn relay_that_omits_a_layer_is_replaced() {
 #[test]
 fn narrow_own_link_gets_no_second_subscription() {
     check_viewers(|network, index| {
-        network.selector.set_trial_rate(200_000.0);
+        network.selector.trial_rate = Some(200_000.0);
         network.set_own_link(LinkProfile { bandwidth_kbps: 400.0, ..create_profile(0.0, 40.0) });
         network.relays[index].supply = Supply::Incomplete;
         network.run_for_ms(30_000);
@@ -158,7 +158,7 @@ fn absent_publisher_moves_nobody_and_causes_few_handshakes() {
 #[test]
 fn joiner_finds_the_one_relay_of_twelve_that_has_the_stream() {
     for seed in SEEDS {
-        let mut network = Network::new(VIEWER_POLICY, 12, seed);
+        let mut network = Network::new(SelectorRole::Viewer, 12, seed);
         for relay in &mut network.relays[..11] {
             relay.supply = Supply::Stalled;
             relay.stated_supply = Supply::Stalled;
@@ -171,7 +171,7 @@ fn joiner_finds_the_one_relay_of_twelve_that_has_the_stream() {
 #[test]
 fn joiner_passes_over_dead_and_full_relays() {
     for seed in SEEDS {
-        let mut network = Network::new(VIEWER_POLICY, 12, seed);
+        let mut network = Network::new(SelectorRole::Viewer, 12, seed);
         network.relays[..8].iter_mut().for_each(|relay| relay.is_running = false);
         network.relays[8..11].iter_mut().for_each(|relay| relay.refusal = Some(Refusal::Full));
         network.run_for_ms(1000);
@@ -208,7 +208,7 @@ fn redirect_is_followed_only_to_a_relay_with_room() {
 #[test]
 fn viewer_leaves_a_dead_zone_and_returns_to_it() {
     for seed in SEEDS {
-        let mut network = Network::new(VIEWER_POLICY, 4, seed);
+        let mut network = Network::new(SelectorRole::Viewer, 4, seed);
         network.selector.set_local_count(1);
         network.relays[0].is_running = false;
         network.run_for_ms(300);
@@ -229,7 +229,7 @@ fn viewer_leaves_a_dead_zone_and_returns_to_it() {
 #[should_panic(expected = "no relay serves the viewer")]
 fn viewer_leaves_a_dead_zone_within_400_ms() {
     for seed in SEEDS {
-        let mut network = Network::new(VIEWER_POLICY, 4, seed);
+        let mut network = Network::new(SelectorRole::Viewer, 4, seed);
         network.selector.set_local_count(1);
         network.relays[0].is_running = false;
         network.run_for_ms(400);
@@ -240,7 +240,7 @@ fn viewer_leaves_a_dead_zone_within_400_ms() {
 #[test]
 fn viewer_waits_for_a_busy_relay_of_its_zone() {
     for seed in SEEDS {
-        let mut network = Network::new(VIEWER_POLICY, 4, seed);
+        let mut network = Network::new(SelectorRole::Viewer, 4, seed);
         network.selector.set_local_count(1);
         network.relays[0].is_accepting = false;
         network.run_for_ms(1500);
@@ -254,7 +254,7 @@ fn viewer_waits_for_a_busy_relay_of_its_zone() {
 #[test]
 fn viewer_tries_rarely_while_every_relay_is_too_busy_and_connects_soon_after() {
     for seed in SEEDS {
-        let mut network = Network::new(VIEWER_POLICY, 6, seed);
+        let mut network = Network::new(SelectorRole::Viewer, 6, seed);
         network.relays.iter_mut().for_each(|relay| relay.is_accepting = false);
         network.run_for_ms(6000);
         let initial_count = network.attempted_links.len();
@@ -271,7 +271,7 @@ fn viewer_tries_rarely_while_every_relay_is_too_busy_and_connects_soon_after() {
 #[test]
 fn viewer_backs_off_while_remote_relays_answer_slowly() {
     for seed in SEEDS {
-        let mut network = Network::new(VIEWER_POLICY, 12, seed);
+        let mut network = Network::new(SelectorRole::Viewer, 12, seed);
         network.selector.set_local_count(1);
         network.run_for_ms(2000);
         (1..12).for_each(|index| network.set_relay_link(index, create_profile(0.0, 1200.0)));
@@ -286,7 +286,7 @@ fn viewer_backs_off_while_remote_relays_answer_slowly() {
 #[test]
 fn viewer_leaves_a_stalled_zone_for_a_distant_one() {
     for seed in SEEDS {
-        let mut network = Network::new(VIEWER_POLICY, 4, seed);
+        let mut network = Network::new(SelectorRole::Viewer, 4, seed);
         network.selector.set_local_count(1);
         network.run_for_ms(2000);
         (1..4).for_each(|index| network.set_relay_link(index, create_profile(0.0, 600.0)));
@@ -301,7 +301,7 @@ fn viewer_leaves_a_stalled_zone_for_a_distant_one() {
 #[test]
 fn relay_that_states_no_load_gets_at_most_three_quarters_of_the_joiners() {
     let joins_first_relay = |seed: &u64| {
-        let mut network = Network::new(VIEWER_POLICY, 3, *seed);
+        let mut network = Network::new(SelectorRole::Viewer, 3, *seed);
         network.relays[1..].iter_mut().for_each(|relay| relay.endpoint.set_load(FULL_LOAD / 2));
         network.run_for_ms(300);
         network.get_healthy_relays() == [0]
@@ -313,7 +313,7 @@ fn relay_that_states_no_load_gets_at_most_three_quarters_of_the_joiners() {
 #[test]
 fn ranked_selector_contacts_further_relays_only_after_a_failure() {
     for seed in SEEDS {
-        let mut network = Network::start(RANKED_POLICY, 5, seed);
+        let mut network = Network::start(SelectorRole::CallParty, 5, seed);
         network.run_for_ms(5000);
         assert_eq!(network.get_healthy_relays(), [0, 1]);
         assert!(network.relays.iter().all(|relay| relay.initiation_count == 0));
@@ -335,7 +335,7 @@ fn ranked_selector_contacts_further_relays_only_after_a_failure() {
 #[test]
 fn ranked_selector_does_not_return_to_a_relay_that_is_still_narrow() {
     for seed in SEEDS {
-        let mut network = Network::start(RANKED_POLICY, 3, seed);
+        let mut network = Network::start(SelectorRole::CallParty, 3, seed);
         network.set_relay_link(0, LinkProfile { bandwidth_kbps: 400.0, ..create_profile(0.0, 40.0) });
         network.relays[0].supply = Supply::Incomplete;
         network.run_for_ms(2000);
@@ -351,8 +351,7 @@ fn ranked_selector_does_not_return_to_a_relay_that_is_still_narrow() {
 #[test]
 fn idle_link_with_tolerated_loss_is_rarely_silent() {
     let count_silent_steps = |seed| {
-        let mut network = Network::start(RANKED_POLICY, 2, seed);
-        network.selector.set_sending_only();
+        let mut network = Network::start(SelectorRole::Publisher, 2, seed);
         network.relays.iter_mut().for_each(|relay| relay.supply = Supply::Stalled);
         network.set_own_link(create_profile(10.0, 40.0));
         network.run_for_ms(10_000);
@@ -370,7 +369,7 @@ fn idle_link_with_tolerated_loss_is_rarely_silent() {
 #[test]
 fn joiner_waits_briefly_for_a_relay_with_the_whole_stream() {
     for seed in SEEDS {
-        let mut network = Network::new(VIEWER_POLICY, 2, seed);
+        let mut network = Network::new(SelectorRole::Viewer, 2, seed);
         network.relays[0].stated_supply = Supply::Incomplete;
         network.set_relay_link(1, create_profile(0.0, 200.0));
         network.run_for_ms(600);
@@ -398,7 +397,7 @@ fn relay_that_reports_a_fault_of_its_source_keeps_a_viewer_for_3_s_while_a_trial
 #[test]
 fn defect_that_every_relay_shows_causes_three_trials_in_two_minutes() {
     check_viewers(|network, _| {
-        network.selector.set_trial_rate(200_000.0);
+        network.selector.trial_rate = Some(200_000.0);
         network.relays.iter_mut().for_each(|relay| relay.supply = Supply::Incomplete);
         network.run_for_ms(120_000);
         assert!(network.failovers.is_empty() && network.activation_count <= 3, "{}", network.activation_count);
@@ -408,7 +407,7 @@ fn defect_that_every_relay_shows_causes_three_trials_in_two_minutes() {
 #[test]
 fn distant_viewer_joins_at_two_relays_and_fails_over_without_a_handshake() {
     for seed in SEEDS {
-        let mut network = Network::new(VIEWER_POLICY, 4, seed);
+        let mut network = Network::new(SelectorRole::Viewer, 4, seed);
         network.set_own_link(create_profile(0.0, 600.0));
         network.run_for_ms(20_000);
         assert_eq!((network.activation_count, network.selector.active_links().count()), (2, 1));
@@ -425,9 +424,9 @@ fn distant_viewer_joins_at_two_relays_and_fails_over_without_a_handshake() {
 #[test]
 fn viewer_leaves_a_degraded_zone_with_one_trial_and_stays_away() {
     for seed in SEEDS {
-        let mut network = Network::new(VIEWER_POLICY, 6, seed);
+        let mut network = Network::new(SelectorRole::Viewer, 6, seed);
         network.set_zones(3);
-        network.selector.set_trial_rate(200_000.0);
+        network.selector.trial_rate = Some(200_000.0);
         network.run_for_ms(2000);
         let index = network.get_healthy_relays()[0];
         network.activation_count = 0;
@@ -442,9 +441,9 @@ fn viewer_leaves_a_degraded_zone_with_one_trial_and_stays_away() {
 #[test]
 fn viewer_tries_another_zone_when_a_neighbor_of_its_relay_is_narrow_too() {
     for seed in SEEDS {
-        let mut network = Network::new(VIEWER_POLICY, 4, seed);
+        let mut network = Network::new(SelectorRole::Viewer, 4, seed);
         network.set_zones(2);
-        network.selector.set_trial_rate(200_000.0);
+        network.selector.trial_rate = Some(200_000.0);
         network.run_for_ms(2000);
         let [index] = network.get_healthy_relays()[..] else { panic!("seed {seed}") };
         network.relays[index].supply = Supply::Incomplete;

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use blindrelay_proto::Contact;
-use blindrelay_session::Candidate;
+use blindrelay_session::{Candidate, SelectorRole};
 
 use crate::SEEDS;
-use crate::network::{Network, RANKED_POLICY, VIEWER_POLICY};
+use crate::network::Network;
 
 /// Makes the first `relay_count` relays the candidates.
 fn list_relays(network: &mut Network, relay_count: usize) {
@@ -17,7 +17,7 @@ fn list_relays(network: &mut Network, relay_count: usize) {
 #[test]
 fn relay_that_is_listed_again_is_used() {
     for seed in SEEDS {
-        let mut network = Network::start(RANKED_POLICY, 2, seed);
+        let mut network = Network::start(SelectorRole::CallParty, 2, seed);
         list_relays(&mut network, 1);
         network.run_for_ms(3000);
         assert_eq!(network.get_healthy_relays(), [0]);
@@ -29,10 +29,15 @@ fn relay_that_is_listed_again_is_used() {
 
 #[test]
 fn links_follow_their_relays_to_new_addresses_without_an_interruption() {
-    for (policy, relay_count) in [(RANKED_POLICY, 2), (RANKED_POLICY, 4), (VIEWER_POLICY, 1), (VIEWER_POLICY, 4)] {
+    for (role, relay_count) in [
+        (SelectorRole::CallParty, 2),
+        (SelectorRole::CallParty, 4),
+        (SelectorRole::Viewer, 1),
+        (SelectorRole::Viewer, 4),
+    ] {
         for seed in SEEDS {
-            println!("{policy:?}, {relay_count} relays, seed {seed}");
-            let mut network = Network::start(policy, relay_count, seed);
+            println!("{role:?}, {relay_count} relays, seed {seed}");
+            let mut network = Network::start(role, relay_count, seed);
             network.relays.iter_mut().for_each(|relay| relay.contact.address.set_ip([127, 0, 0, 3].into()));
             list_relays(&mut network, relay_count.into());
             for _ in 0..300 {
@@ -43,7 +48,7 @@ fn links_follow_their_relays_to_new_addresses_without_an_interruption() {
             assert!(
                 network.selector.active_links().all(|link| network.selector.get_contact(link).is_some_and(is_listed))
             );
-            assert_eq!(network.get_healthy_links().len(), policy.link_count);
+            assert_eq!(network.get_healthy_links().len(), role.get_link_count());
             assert!(network.max_gap <= Duration::from_millis(20), "{:?}", network.max_gap);
         }
     }

@@ -5,18 +5,13 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use blindrelay_net::impairment::{Direction, Impaired, LinkProfile};
-use blindrelay_proto::timeouts::VIEWER_STALL_TIMEOUT;
 use blindrelay_proto::{Contact, Entropy, Identity, Instant, Node, Now, Outbox, StreamId, codec};
 use blindrelay_session::message::{Greeting, Message, Refusal, Supply};
 use blindrelay_session::{
-    Candidate, FailoverReason, MessageEndpoint, RelaySelector, SelectorEvent, SelectorPolicy, ZoneId, send_train,
+    Candidate, FailoverReason, MessageEndpoint, RelaySelector, SelectorEvent, SelectorRole, ZoneId, send_train,
 };
 use blindrelay_transport::{Endpoint, EndpointConfig, Event, LinkId};
 
-pub const VIEWER_POLICY: SelectorPolicy =
-    SelectorPolicy { link_count: 1, race_count: 3, prefers_earlier: false, stall_timeout: Some(VIEWER_STALL_TIMEOUT) };
-pub const RANKED_POLICY: SelectorPolicy =
-    SelectorPolicy { link_count: 2, race_count: 1, prefers_earlier: true, stall_timeout: None };
 const STEP: Duration = Duration::from_millis(10);
 const COMPLETE_MEDIA: &[u8] = b"complete";
 const INCOMPLETE_MEDIA: &[u8] = b"incomplete";
@@ -63,7 +58,7 @@ pub struct Network {
 
 impl Network {
     /// Returns a network with clean links of 40 ms, in which nothing has run yet.
-    pub fn new(policy: SelectorPolicy, relay_count: u16, seed: u64) -> Self {
+    pub fn new(role: SelectorRole, relay_count: u16, seed: u64) -> Self {
         let mut entropy = Entropy::from_seed(seed);
         let create_relay = |port| {
             let identity = Identity::generate(&mut entropy);
@@ -85,10 +80,10 @@ impl Network {
         };
         let relays: Vec<_> = (0..relay_count).map(create_relay).collect();
         let mut selector = RelaySelector::new(
-            policy,
+            role,
             relays.iter().map(|relay| Candidate { contact: relay.contact, steering: 0, zone: None }),
         );
-        selector.set_stream(StreamId([1; 16]));
+        selector.stream = Some(StreamId([1; 16]));
         let mut network = Self {
             now: Now { instant: Instant::from_micros(1_000_000_000), ..Now::default() },
             relays,
@@ -107,10 +102,10 @@ impl Network {
     }
 
     /// Like [`new`](Self::new), once the selector has settled.
-    pub fn start(policy: SelectorPolicy, relay_count: u16, seed: u64) -> Self {
-        let mut network = Self::new(policy, relay_count, seed);
+    pub fn start(role: SelectorRole, relay_count: u16, seed: u64) -> Self {
+        let mut network = Self::new(role, relay_count, seed);
         network.run_for_ms(2000);
-        assert_eq!(network.selector.links().count(), policy.link_count);
+        assert_eq!(network.selector.links().count(), role.get_link_count());
         network.activation_count = 0;
         network.max_gap = Duration::ZERO;
         network.relays.iter_mut().for_each(|relay| relay.initiation_count = 0);
