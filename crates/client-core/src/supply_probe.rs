@@ -19,28 +19,35 @@ const MAX_CANDIDATE_COUNT: usize = 8;
 pub struct SupplyProbe {
     link: Option<LinkId>,
     /// The answer on `link`.
-    supply: Option<Supply>,
+    greeting: Option<Greeting>,
     next_probe: Instant,
     /// Selects the candidate. A probe without an answer or with a stall changes it.
     failure_count: usize,
     probed_key: Option<ExchangeKey>,
     has_unconfirmed_stall: bool,
+    /// When the probed relay last stated that it gets the whole stream, unless it has stated otherwise since.
+    last_complete: Option<Instant>,
 }
 
 impl SupplyProbe {
     /// Delays the next probe by `PROBE_INTERVAL`, because the publisher itself may be the cause of a stall.
     pub fn postpone(&mut self, now: Instant, endpoint: &mut Endpoint) {
         self.next_probe = now + PROBE_INTERVAL;
-        self.supply = None;
+        self.greeting = None;
         self.link.take().into_iter().for_each(|link| endpoint.close(link));
+    }
+
+    /// Returns whether the latest answer has shown that the ingest relay supplies another relay.
+    pub fn is_tree_supplied(&self, now: Instant) -> bool {
+        self.last_complete.is_some_and(|time| now < time + PROBE_INTERVAL * 3 / 2)
     }
 
     pub fn handle_event(&mut self, event: &Event) {
         match event {
             _ if Some(event.link()) != self.link => {}
-            Event::Connected { .. } => self.supply = Some(Supply::default()),
+            Event::Connected { .. } => self.greeting = Some(Greeting::default()),
             Event::Datagram { payload, .. } => {
-                self.supply = Some(Greeting::decode(payload).supply);
+                self.greeting = Some(Greeting::decode(payload));
             }
             _ => {}
         }
@@ -56,7 +63,9 @@ impl SupplyProbe {
         endpoint: &mut Endpoint,
     ) -> bool {
         let candidates = candidates.take(MAX_CANDIDATE_COUNT);
-        if let Some(supply) = self.supply.take() {
+        if let Some(Greeting { supply, header, .. }) = self.greeting.take() {
+            // A relay without a header has not asked for the stream.
+            self.last_complete = header.filter(|_| supply == Supply::Complete).map(|_| now);
             self.link.take().into_iter().for_each(|link| endpoint.close(link));
             let was_stalled = std::mem::take(&mut self.has_unconfirmed_stall);
             let other_index = candidates.clone().position(|candidate| Some(candidate.contact.key) != self.probed_key);
