@@ -119,7 +119,11 @@ impl RelayNode {
             !refuses_joiners && self.capacity.limits().video.is_none_or(|limit| limit.lowest_rate > 0.0),
         );
         let load = self.capacity.get_load(&self.config, self.viewer_count);
-        self.endpoint.set_load(if self.drain_deadline.is_some() { blindrelay_session::message::DRAINING_LOAD } else { load });
+        self.endpoint.set_load(if self.drain_deadline.is_some() {
+            blindrelay_session::message::DRAINING_LOAD
+        } else {
+            load
+        });
     }
 
     fn update_capacity(&mut self, now: Now) {

@@ -187,9 +187,21 @@ impl RelaySelector {
         for entry in [far, near] {
             self.start_attempt(now, entry, true, endpoint);
         }
-        // The own relay, and one that was silent or full, are asked again after their backoff.
-        let is_retried = |it: &Entry| !is_responsive(it) && (far.or(near).is_none() || it.history.is_due(now, false));
-        self.start_attempt(now, self.find_candidate(now, Goal::Replacement, endpoint, is_retried), true, endpoint);
+        // A relay that was silent or full, and the own one, are asked again after their backoff, or if no other is.
+        let mut has_asked = far.or(near).is_some();
+        for is_own in [false, true] {
+            let is_retried = |it: &Entry| {
+                !is_responsive(it)
+                    && (it.candidate.contact.key == own.contact.key) == is_own
+                    && (!has_asked || it.history.is_due(now, false))
+            };
+            has_asked |= self.start_attempt(
+                now,
+                self.find_candidate(now, Goal::Replacement, endpoint, is_retried),
+                true,
+                endpoint,
+            );
+        }
     }
 
     pub(super) fn start_round(&mut self, now: Instant, goal: Goal, missing_count: usize, endpoint: &mut Endpoint) {
