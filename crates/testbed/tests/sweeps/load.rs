@@ -336,11 +336,10 @@ fn full_relay_on_a_contended_host_keeps_everyone_playing() {
 }
 
 #[test]
-#[should_panic(expected = "rebalancing disrupts narrow links")]
 fn rebalancing_loses_no_frame_on_links_with_room_for_one_copy() {
-    let count_false_failovers = |bandwidth_kbps: u32| {
+    let count_false_failovers = |(bandwidth_kbps, seed): (u32, u64)| {
         let text = format!(
-            "name = 'load'\nseed = 1\nduration_s = 24
+            "name = 'load'\nseed = {seed}\nduration_s = 24
             cluster = {{ roster_count = 1, relay_count = 4, max_viewers_per_relay = 30 }}
             media.m = {{ audio_kbps = 32, video_kbps = 1200 }}\nlink.l = {{ rtt_ms = 40 }}
             link.v = {{ rtt_ms = 40, bandwidth_kbps = {bandwidth_kbps}, queue_ms = 200 }}
@@ -352,7 +351,7 @@ fn rebalancing_loses_no_frame_on_links_with_room_for_one_copy() {
         assert!(viewers.planned_move_count > 0);
         viewers.false_failover_count
     };
-    assert_eq!(count_false_failovers(20_000), 0);
-    let false_failover_count: u64 = [1800, 2000, 2200].into_iter().map(count_false_failovers).sum();
+    assert_eq!(count_false_failovers((20_000, 1)), 0);
+    let false_failover_count: u64 = [1800, 2000, 2200].into_iter().cycle().zip(1..=6).map(count_false_failovers).sum();
     assert_eq!(false_failover_count, 0, "rebalancing disrupts narrow links");
 }
