@@ -94,10 +94,10 @@ impl Ingest {
         };
         // A standby that lacks the stream while another relay gets it is cut off itself, and its copy must not displace that.
         let fanout = &broadcast.outgoing.fanout;
-        if !(fanout.lacks_room_for_copy(link, &connection.endpoint)
-            && connection.supply_probe.is_tree_supplied(now.instant))
-            || !fanout.is_subscribed(link)
-        {
+        let is_copy_refused = fanout.is_subscribed(link)
+            && fanout.lacks_room_for_copy(link, &connection.endpoint)
+            && connection.supply_probe.is_tree_supplied(now.instant);
+        if !is_copy_refused {
             broadcast.grant_requests(now, &mut connection.endpoint, link, now.instant < self.next_choice);
         }
         let obligation = broadcast.get_obligation(&connection.endpoint, link);
