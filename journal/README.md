@@ -51,6 +51,7 @@ of its time, and its figures are not updated. The [docs](../README.md#documentat
 | [fair-degradation](fair-degradation.md) | Sharing a shortage by rendition; unfinished |
 | [joins](joins.md) | Joins on bad links, and the cost of repair |
 | [relay-selection](relay-selection.md) | Leaving a bad relay by comparing it with another |
+| [relay-selector-rewrite](relay-selector-rewrite.md) | Roles, one score and two backoffs, in place of the selector's special cases |
 | [zones](zones.md) | Keeping a failover from filling the link between zones |
 | [stalls](stalls.md) | Stalled processes on a saturated link |
 

@@ -9,7 +9,9 @@ The successor continues after the last bundle. The tester's script then lost not
 
 **Cost.** If the successor then fails to deliver, such a viewer stalls as after a relay's death.
 
-**Open, with no fix tried.** Moves from a relay that keeps running still overlap, since the viewer may return to it. A model tester of the fix saw 11 of 12 viewers lose 3 to 279 frames
-under continuous rebalancing. `rebalancing_loses_no_frame_on_links_with_room_for_one_copy` is expected to fail. On a link of 1.4 Mbit/s, 1 of 10 drains also lost video.
+**Other planned moves.** A model tester of that fix saw 11 of 12 viewers lose 3 to 279 frames under continuous rebalancing. Such a viewer now commits to every planned move
+in the same way, and does without the trial (`rebalancing_loses_no_frame_on_links_with_room_for_one_copy`).
+
+**Open, with no fix tried.** On a link of 1.4 Mbit/s, 1 of 10 drains lost video.
 
 **Test.** `drain_loses_no_frame_on_a_link_with_room_for_one_copy`, which failed on 3 of its first 24 seeds.

@@ -1,4 +1,4 @@
-# A drain cost a call with a distant reporter more frames (partly open)
+# A drain cost a call with a distant reporter more frames
 
 **Found by** a model tester of [the previous fix](bug-call-loses-frames-at-drain.md). The reporter had a round trip of 500 or 600 ms, the source was near the relays,
 and three relays restarted 5 s apart. Eight calls lost 1,362 to 1,647 frames in 30 s, against 343 to 556 before that fix. All losses were reported.
@@ -14,8 +14,7 @@ The tester's case then lost 0, 0, 11 and 54 frames in four runs, and its control
 
 **Attempts.** In simulation, sending on unbridged paths changed nothing, and removing the reporter's wait left losses in 6 of 16 calls.
 
-**Open.** Other moves keep the short timeout, so such a call can lose frames in a failover. In the four runs, 3 of 32 calls lost frames.
-The two whose events were recorded had moved again about 2 s after the drain, for a reason that was not traced.
-The longer timeout for every move passes the failover test, but adds its cost to every call's failover. A timeout from the peer's measured round trip was not tried.
+**The later fix.** Other moves kept the short timeout, so such a call lost frames in a failover. The timeout now includes the round trip to the peer, which its answers to
+challenges measure, and a replay starts at the peer's confirmed position. That [replaced](relay-selector-rewrite.md#calls) the longer timeout after a drain.
 
-**Tests.** `distant_reporter_loses_no_frame_in_a_rolling_restart`, and `distant_reporter_loses_no_frame_in_a_failover`, which is expected to fail.
+**Tests.** `distant_reporter_loses_no_frame_in_a_rolling_restart` and `distant_reporter_loses_no_frame_in_a_failover`.

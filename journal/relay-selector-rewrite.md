@@ -1,0 +1,50 @@
+# The selector's rewrite
+
+All figures are simulated.
+
+## The problem
+
+The selector had 3,002 lines and 53 constants, and served four roles through flags. Each traced fault had added a rule, while the share of random schedules that miss P5 stayed near 8%.
+The proposal was one measure of lag, one score, and hedged subscriptions under one deadline, without trains.
+
+## What replaced what
+
+| Before | Now |
+| --- | --- |
+| Three flags and a setter | `SelectorRole`, with three parameters |
+| 48 candidates, reserves that rotate in, and permanent contacts | Every relay is a candidate. After 12 handshakes, every second one goes to another zone, or to a relay that has refused and is therefore reachable |
+| Pauses of 6 s after a train and 18 s after a trial, a remembered narrow neighbor, and two limits | One backoff that triples. A failed train is one step and a deficient trial two. Any pause makes the next comparison prefer another zone |
+| A train before a return, a timer of distrust, and a doubtful zone | The time of a relay's last fault |
+| A shortcut for a publisher's lossy and slow link | Any degraded link loses to a much faster one, after the usual second |
+| Rounds of up to three for 19 s of a stall, and then polls | Four handshakes, and then polls whose interval is half of the stall's age |
+| A draining relay refuses everyone | It states the highest load, and admits whoever comes |
+
+A trial to the relay of a selected link that had recovered never won or lost, and filled a vacancy for good. It is now closed.
+
+## Results
+
+| | Before | After |
+| --- | --- | --- |
+| Misses in 600 random schedules (`--seed 910000000`) | 58 | 49 |
+| Of those, with a wait of over 3 s for any frame | 26 | 21 |
+
+That difference is within the noise of a flipped seed, and the second build also had the compact call audio. The changes were measured only together.
+
+## Calls
+
+A move replayed frames by guesses from the time of the peer's last frame and of a drain's announcement. But each frame echoes the newest timestamp that its sender has
+received, and each signal carries a receipt, so the peer's position was already known. A replay starts there. The position is never ahead of the truth, so chained moves are safe.
+
+A rolling restart had lost call frames about once in a hundred restarts. With jitter, one simulated call of 60 lost a frame while it followed a probe: a path's rate had been
+underestimated, and the move restarted the video at its next keyframe although the peer had every picture. Such a move now continues the video if the old feed was complete.
+Whether that was the cause in the real runs is not established.
+
+One long gap after an outage counted as heavy loss and moved the call. It now raises no suspicion by itself.
+
+## What was not built
+
+- **No trains.** A hedge with video starts at 2 Mbit/s, and one that starts at the old link's rate needs seconds of probes. [Earlier](relay-selection.md), the train
+  lowered the false failovers of `audio-fallback` from 46 to 3. It stayed, without a new measurement.
+- **Lag as the only measure.** A link with 50% loss or without video seldom lags, so loss and omissions remain separate inputs.
+- **One deadline.** A viewer's timeouts for a source fault, an admission and a key still add up.
+- **The roles' own rules.** The publisher's `QueueComparison` and `SupplyProbe`, and the call's `StandbyProbe` and `LossMonitor`, remain.
