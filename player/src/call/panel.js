@@ -153,8 +153,8 @@ export class CallPanel {
   /** Shows the picture that is due. Call it after each batch of events. */
   advancePlayback() {
     const now = performance.now();
-    const outputDelayMs = (this.devices.audio?.context.outputLatency ?? 0) * 1000;
-    const audioPositionMs = statistics.playout.positionMs + now - this.#playoutTime - outputDelayMs;
+    // It ignores the context's `outputLatency`: Firefox 153 deadlocked in pages that read it.
+    const audioPositionMs = statistics.playout.positionMs + now - this.#playoutTime;
     const hasAudio = now < this.#playoutTime + PLAYOUT_TIMEOUT_MS && !Number.isNaN(audioPositionMs);
     this.#video.advance(
       hasAudio ? Math.max(audioPositionMs, this.#newestPictureMs - MAX_VIDEO_DELAY_MS) : this.#newestPictureMs,

@@ -1,0 +1,33 @@
+// Calls between Firefox and Chromium.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { CallPage, REPORTER, SOURCE, launchChromium, startCallCluster } from "./call-page.js";
+import { waitUntil } from "./cluster.js";
+import { launchFirefox } from "./firefox.js";
+
+test("Firefox and Chromium talk in either role", async (context) => {
+  const cluster = await startCallCluster(context, 1);
+  const [firefox, chromium] = await Promise.all([launchFirefox(SOURCE.toneHz), launchChromium(REPORTER)]);
+  context.after(() => Promise.all([firefox.close(), chromium.close()]));
+  for (const isFirefoxSource of [true, false]) {
+    const desk = await CallPage.openDesk(isFirefoxSource ? chromium : firefox, cluster);
+    const source = await CallPage.open(isFirefoxSource ? firefox : chromium, await desk.createLink("Ada"));
+    await source.connectCall(desk, "Ada");
+    const [firefoxPage, chromiumPage] = isFirefoxSource ? [source, desk] : [desk, source];
+    await Promise.all([firefoxPage.waitForTone(REPORTER.toneHz), chromiumPage.waitForTone(SOURCE.toneHz)]);
+    await Promise.all([source.pressButton("Turn on camera"), desk.pressButton("Turn on camera")]);
+    await firefoxPage.waitForColors(REPORTER.colors);
+    // Firefox's camera has one saturated color, which passes through every hue.
+    const seenColors = new Set();
+    await waitUntil(
+      () => chromiumPage.getPicture(),
+      ({ colors }) => /^([rgb]{1,2})\1$/.test(colors) && seenColors.add(colors).size > 1,
+    );
+    await source.pressButton("Hang up");
+    await desk.waitForState("waiting", "Ready for calls");
+    assert.deepEqual([...source.errors, ...desk.errors], []);
+    await Promise.all([source.page.close(), desk.page.close()]);
+  }
+});
