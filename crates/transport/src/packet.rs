@@ -139,6 +139,10 @@ pub struct Preamble {
     pub is_paced: bool,
     /// The symbol belongs to a deferred message, whose acknowledgement can wait for the next report.
     pub is_deferred: bool,
+    /// The body has several media symbols, each with its header after its length as a varint.
+    pub is_combined: bool,
+    /// The sender has found that the path of this call's link, or of its other links, has little room beside audio.
+    pub is_narrow: bool,
 }
 
 impl Preamble {
@@ -153,13 +157,19 @@ impl Preamble {
             is_overloaded: false,
             is_paced: false,
             is_deferred: false,
+            is_combined: false,
+            is_narrow: false,
         }
     }
 
     pub fn encode(self) -> [u8; PREAMBLE_LENGTH] {
         let flags =
             u8::from(self.has_feedback) << 7 | u8::from(self.requests_report) << 6 | u8::from(self.ends_block) << 5;
-        let more_flags = u8::from(self.is_deferred) << 2 | u8::from(self.is_paced) << 1 | u8::from(self.is_overloaded);
+        let more_flags = u8::from(self.is_narrow) << 4
+            | u8::from(self.is_combined) << 3
+            | u8::from(self.is_deferred) << 2
+            | u8::from(self.is_paced) << 1
+            | u8::from(self.is_overloaded);
         [flags | (self.half as u8) << 3 | self.body_type as u8, more_flags]
     }
 
@@ -176,6 +186,8 @@ impl Preamble {
             is_overloaded: more_flags & 0x01 != 0,
             is_paced: more_flags & 0x02 != 0,
             is_deferred: more_flags & 0x04 != 0,
+            is_combined: more_flags & 0x08 != 0,
+            is_narrow: more_flags & 0x10 != 0,
         };
         Ok((preamble, remainder))
     }
@@ -243,6 +255,8 @@ impl Feedback {
     pub const MEDIA_HELD_FLAG: u8 = 4;
     /// See [`MediaDemand::is_adaptive`](crate::MediaDemand::is_adaptive).
     pub const MEDIA_ADAPTIVE_FLAG: u8 = 8;
+    /// The reporter loses packets in runs, so copies that follow each other are lost together.
+    pub const LOSS_RUN_FLAG: u8 = 16;
     /// The longest encoding with `MAX_REQUEST_COUNT` requests.
     pub const MAX_LENGTH: usize = 80 + 5 * MAX_REQUEST_COUNT;
 

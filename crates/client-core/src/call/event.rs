@@ -111,6 +111,12 @@ pub enum CallEvent {
         /// The estimate for the payloads of all tracks together.
         bits_per_second: u64,
     },
+    /// The audio bitrate that fits the path together with its repair, from 8,000 to 32,000. Until the first event it is 32,000.
+    /// It helps only if the encoder has a constant rate, and the padding is lowered to match.
+    AudioBitrate {
+        /// The rate of the payloads.
+        bits_per_second: u64,
+    },
     /// The call now passes through another relay.
     RelayChanged {
         /// The relay's address.

@@ -3,6 +3,7 @@
 //! Both parties keep links to the two best relays of the reporter's line that they reach. The source proposes each
 //! relay at which the reporter is present, and the reporter asks that relay to bridge the two links.
 
+mod audio_budget;
 mod caller;
 mod event;
 mod host_network;
@@ -92,6 +93,8 @@ pub struct CallNode {
     last_frame: Instant,
     /// When the newest authentic packet of any relay arrived.
     last_packet: Instant,
+    /// When the party was last cut off from all relays.
+    last_outage: Option<Instant>,
     /// When the driver last passed a datagram or a frame, or ran the timers.
     last_run: Option<Instant>,
     restore_check: Option<RestoreCheck>,
@@ -165,6 +168,7 @@ impl CallNode {
             dropped_picture_count: 0,
             last_frame: Instant::ZERO,
             last_packet: now.instant,
+            last_outage: None,
             last_run: None,
             restore_check: None,
             network_monitor: None,
@@ -450,6 +454,8 @@ impl CallNode {
             self.events.push_back(CallEvent::KeyframeRequested);
         }
         self.events.extend(estimate.map(|bits_per_second| CallEvent::Bitrate { bits_per_second }));
+        let advice = self.sender.update_audio_bitrate(now);
+        self.events.extend(advice.map(|bits_per_second| CallEvent::AudioBitrate { bits_per_second }));
     }
 
     fn advance_call(&mut self, now: Now) {

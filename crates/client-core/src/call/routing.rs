@@ -270,6 +270,7 @@ impl CallNode {
     pub(super) fn detect_outage(&mut self, now: Instant) {
         if now >= self.last_packet + OUTAGE_TIMEOUT {
             self.session.record_outage(self.last_packet, now);
+            self.last_outage = Some(now);
         }
         let statuses = self.paths.iter().filter_map(|path| self.connection.endpoint.get_status(path.link));
         self.last_packet = statuses.map(|status| status.last_received).fold(self.last_packet, Instant::max);

@@ -10,6 +10,7 @@ use blindrelay_session::message::Start;
 use blindrelay_session::{Fanout, KeyframeRequests, RenditionRequest};
 use blindrelay_transport::LinkId;
 
+use super::audio_budget::AudioBudget;
 use super::renditions::RenditionSelector;
 use super::standby_probe::Shortfall;
 use crate::bitrate::EncoderRate;
@@ -22,6 +23,8 @@ const MIN_BUNDLE_INTERVAL: Duration = Duration::from_millis(45);
 const MAX_BUNDLE_INTERVAL: Duration = Duration::from_millis(165);
 const MAX_RELAY_INTERVAL: Duration = Duration::from_millis(120);
 const JITTER_MARGIN: Duration = Duration::from_millis(30);
+/// Audio frames arrive early by up to this much.
+const TIMER_MARGIN: Duration = Duration::from_millis(5);
 /// An audio frame closes a bundle that is due within this time, which is just below the interval of audio frames.
 const AUDIO_MARGIN: Duration = Duration::from_millis(15);
 /// A feed that is restarted on the same link repeats the frames of this time.
@@ -46,6 +49,9 @@ pub struct MediaSender {
     /// The payload bytes of the open bundle. Each audio frame counts as the longest so far, so no estimate follows the speech.
     open_payload_length: usize,
     max_audio_length: usize,
+    audio_budget: AudioBudget,
+    /// The lower of both links' media rates.
+    audio_path_rate: Option<f64>,
     /// The media bytes per second that both links carry, once the relay has reported on the other party's.
     path_rate: Option<f64>,
     link: Option<LinkId>,
@@ -75,6 +81,8 @@ impl MediaSender {
             encoder_rate: EncoderRate::default(),
             open_payload_length: 0,
             max_audio_length: 0,
+            audio_budget: AudioBudget::default(),
+            audio_path_rate: None,
             path_rate: None,
             link: None,
             drain_time: None,
@@ -99,6 +107,7 @@ impl MediaSender {
         session: &mut CallSession,
     ) {
         if track == Track::Audio {
+            self.audio_budget.record_frame(now, padded_length);
             self.max_audio_length = self.max_audio_length.max(payload_length);
         }
         self.open_payload_length += if track == Track::Audio { self.max_audio_length } else { padded_length };
@@ -330,9 +339,20 @@ impl MediaSender {
 
     pub fn update_bundle_interval(&mut self, connection: &RelayConnection) {
         let status = self.link.and_then(|link| connection.endpoint.get_status(link));
+        self.audio_path_rate =
+            status.map(|status| status.get_media_rate().min(self.peer_rate.unwrap_or(f64::INFINITY)));
         let queue_delay = status.map_or(Duration::ZERO, |status| status.queue_delay.saturating_sub(JITTER_MARGIN));
-        self.outgoing.bundle_interval =
-            (MIN_BUNDLE_INTERVAL + self.relay_interval + queue_delay).min(MAX_BUNDLE_INTERVAL);
+        // A longer packet delays its repair too, so on a narrow path it is only as long as the rate requires.
+        let interval = match self.audio_path_rate.and_then(|rate| self.audio_budget.get_packet_duration(rate)) {
+            Some(duration) => MIN_BUNDLE_INTERVAL.max(duration + AUDIO_MARGIN - TIMER_MARGIN),
+            None => MIN_BUNDLE_INTERVAL + queue_delay,
+        };
+        self.outgoing.bundle_interval = (interval + self.relay_interval).min(MAX_BUNDLE_INTERVAL);
+    }
+
+    /// Returns the audio bitrate to advise, if it has changed.
+    pub fn update_audio_bitrate(&mut self, now: Instant) -> Option<u64> {
+        self.audio_budget.update_advice(now, self.audio_path_rate.filter(|_| self.max_audio_length > 0)?)
     }
 
     /// Returns the bits per second to report, if the estimate has changed enough.

@@ -15,16 +15,16 @@ use super::{CallEnd, CallEvent, CallNode, CallState, Phase, Role};
 const KEYFRAME_TIMEOUT: Duration = Duration::from_secs(1);
 /// Of a source's signals, only a `Hello` with its ML-KEM key has this many bytes.
 const MIN_HELLO_LENGTH: usize = 1184;
-/// Below this pacing rate in bytes per second, repeated handshakes displace the audio.
-const MAX_NARROW_RATE: f64 = 24_000.0;
+/// A challenge gets its answer within this time after the end of an outage, if the listener still has the session.
+const RESUMPTION_DURATION: Duration = Duration::from_millis(900);
 
 impl CallNode {
     pub(super) fn process_session_output(&mut self, now: Now) {
-        self.send_signals();
+        self.send_signals(now.instant);
         while let Some(event) = self.session.poll_event() {
             if self.phase != Phase::Ended {
                 self.handle_session_event(now, event);
-                self.send_signals();
+                self.send_signals(now.instant);
             }
         }
     }
@@ -39,10 +39,10 @@ impl CallNode {
         }));
     }
 
-    fn send_signals(&mut self) {
+    fn send_signals(&mut self, now: Instant) {
         while let Some((mut route, payload)) = self.session.poll_signal() {
             let link = route.0.pop().map(LinkId).or(self.paths.get_current().map(|path| path.link));
-            if link.is_some_and(|link| self.is_redundant_hello(link, &payload)) {
+            if link.is_some_and(|link| self.is_redundant_signal(now, link, &payload)) {
                 continue;
             }
             let message = match self.role {
@@ -55,15 +55,19 @@ impl CallNode {
         }
     }
 
-    /// Returns whether `signal` is a `Hello` of an interrupted call, and the narrow `link` has yet to deliver the previous
-    /// one. A link is reliable, so all handshakes of an outage and their replies would otherwise pass at its end.
-    fn is_redundant_hello(&self, link: LinkId, signal: &[u8]) -> bool {
-        matches!(self.role, Role::Caller(_))
-            && self.session.has_call()
-            && signal.len() >= MIN_HELLO_LENGTH
-            && self.connection.endpoint.get_status(link).is_some_and(|status| {
-                status.rate < MAX_NARROW_RATE && status.unacknowledged_control_length >= MIN_HELLO_LENGTH
-            })
+    /// Returns whether `signal` belongs to an interrupted call, and would displace the audio on the narrow `link`. A link is
+    /// reliable, so all retries of an outage and their replies would pass at its end.
+    fn is_redundant_signal(&self, now: Instant, link: LinkId, signal: &[u8]) -> bool {
+        let status = self.connection.endpoint.get_status(link);
+        let Some(status) = status.filter(|status| status.narrow_rate.is_some() && self.session.has_call()) else {
+            return false;
+        };
+        if matches!(self.role, Role::Caller(_)) && signal.len() >= MIN_HELLO_LENGTH {
+            let is_resuming =
+                self.last_outage > Some(now - RESUMPTION_DURATION) && !self.session.is_changing_session(now);
+            return is_resuming || status.unacknowledged_control_length >= MIN_HELLO_LENGTH;
+        }
+        self.last_outage == Some(now) && status.unacknowledged_control_length > 0 && !self.session.is_closing()
     }
 
     fn handle_session_event(&mut self, now: Now, event: e2ee::CallEvent) {

@@ -1,5 +1,6 @@
 //! Call parties and relays on virtual time.
 
+mod bad_links;
 mod bitrate;
 mod blocking_input;
 mod narrow_links;

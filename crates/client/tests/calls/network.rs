@@ -51,6 +51,7 @@ pub struct Shaper {
     bucket_length: usize,
     max_queued_length: usize,
     token_count: usize,
+    header_length: usize,
     queue: VecDeque<Datagram>,
     /// The number of segments that a competing download keeps in the queue.
     pub download_segment_count: usize,
@@ -65,15 +66,21 @@ impl Shaper {
             bucket_length,
             max_queued_length,
             token_count: bucket_length,
+            header_length: 42,
             queue: VecDeque::new(),
             download_segment_count: 0,
         }
     }
 
+    /// Returns a link of `ip_kbps` without a bucket.
+    pub fn new_link(ip_kbps: usize, queue_ms: usize) -> Self {
+        Self { header_length: 28, ..Self::new(ip_kbps, 0, queue_ms) }
+    }
+
     /// Queues the `arrivals` that fit, and returns the datagrams that leave in this millisecond.
     fn forward_datagrams(&mut self, arrivals: Vec<Datagram>) -> Vec<Datagram> {
-        const HEADER_LENGTH: usize = 42;
-        let get_length = |datagram: &Datagram| datagram.payload.len() + HEADER_LENGTH;
+        let header_length = self.header_length;
+        let get_length = |datagram: &Datagram| datagram.payload.len() + header_length;
         let queued_count = self.queue.iter().filter(|datagram| datagram.source == DOWNLOAD_ADDRESS).count();
         let create_segment =
             |_| Datagram { source: DOWNLOAD_ADDRESS, destination: DOWNLOAD_ADDRESS, payload: vec![0; 1472] };
@@ -82,7 +89,9 @@ impl Shaper {
                 self.queue.push_back(datagram);
             }
         }
-        self.token_count = (self.token_count + self.bytes_per_ms).min(self.bucket_length);
+        let max_token_count = self.queue.front().map_or(0, |datagram| get_length(datagram) + self.bytes_per_ms);
+        let max_token_count = if self.bucket_length == 0 { max_token_count } else { self.bucket_length };
+        self.token_count = (self.token_count + self.bytes_per_ms).min(max_token_count);
         Vec::from_iter(
             std::iter::from_fn(|| {
                 let datagram = self.queue.pop_front_if(|datagram| get_length(datagram) <= self.token_count)?;

@@ -106,6 +106,7 @@ pub struct Session {
     pub next_peer_counter: u64,
     peer_segment_count: u64,
     audio_packet: Option<OpenAudioPacket>,
+    last_audio: Option<Instant>,
     /// How many segments this side has sealed.
     segment_count: u64,
     /// Whether `advance` has found the session lapsed, which stops its timers.
@@ -162,6 +163,7 @@ impl Session {
             next_peer_counter: 0,
             peer_segment_count: 0,
             audio_packet: None,
+            last_audio: None,
             segment_count: 0,
             has_lapsed: false,
             channel: SignalChannel::new(secrets),
@@ -262,7 +264,7 @@ impl Session {
         if self.is_bundle_full() {
             return Err(SealError::BundleFull);
         }
-        self.last_sent = now;
+        (self.last_sent, self.last_audio) = (now, Some(now));
         if let Some(packet) = self.audio_packet.as_mut().filter(|packet| packet.can_append(&frame, reliable_count)) {
             packet.append_frame(frame);
         } else {
@@ -481,7 +483,9 @@ impl Session {
         if self.has_lapsed {
             return;
         }
-        if self.challenge.is_none() && self.opener.anchor.poll_challenge(now) {
+        // While both parties send audio, each packet is a challenge and an answer.
+        let has_echoes = self.opener.trailer.echo_offset_ms != 0 && self.last_audio > Some(now - KEEP_ALIVE_INTERVAL);
+        if self.challenge.is_none() && self.opener.anchor.poll_challenge(now) && !has_echoes {
             self.send_challenge(now, context);
         }
         if let Some((_, deadline)) = &mut self.challenge

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use blindrelay_proto::time::find_earliest;
+use blindrelay_proto::timeouts::STANDBY_PING_DELAY;
 use blindrelay_proto::{Bundle, Instant, StreamId};
 use blindrelay_session::message::{Message, Start};
 use blindrelay_session::{Fanout, MessageEndpoint};
@@ -12,7 +13,7 @@ use bytes::Bytes;
 
 use crate::Context;
 
-/// A sender's status is checked at the first interval. A busy worker repeats an unchanged one only at the second.
+/// A sender's status is checked at the first interval. An unchanged one is repeated only at the second.
 const STATUS_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const STATUS_REPEAT_INTERVAL: Duration = Duration::from_secs(5);
 /// A rate counts as changed when it differs by this share.
@@ -70,8 +71,7 @@ impl Direction {
         let added_interval_ms = context.call_load.added_interval_ms();
         let refuses_video = context.call_load.refuses_video(self.sender);
         let is_current = |status: &SentStatus| {
-            added_interval_ms > 0
-                && now < status.time + STATUS_REPEAT_INTERVAL
+            now < status.time + STATUS_REPEAT_INTERVAL
                 && status.added_interval_ms == added_interval_ms
                 && status.refuses_video == refuses_video
                 && f64::from(status.peer_rate.abs_diff(peer_rate)) < f64::from(peer_rate) * RATE_TOLERANCE
@@ -108,6 +108,13 @@ impl Bridges {
 
     pub fn contains(&self, link: LinkId) -> bool {
         self.directions.iter().any(|direction| direction.sender == link)
+    }
+
+    /// Returns whether `link` is bridged, and has sent no media for longer than a standby waits between its pings.
+    pub fn is_standby(&self, now: Instant, link: LinkId) -> bool {
+        let is_idle =
+            |direction: &Direction| direction.last_bundle.is_none_or(|time| time + STANDBY_PING_DELAY * 2 < now);
+        self.directions.iter().any(|direction| direction.sender == link && is_idle(direction))
     }
 
     /// Bridges `first` and `second`, in place of their other bridges.

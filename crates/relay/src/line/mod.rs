@@ -9,6 +9,7 @@ mod transit_links;
 use std::time::Duration;
 
 use blindrelay_proto::time::find_earliest;
+use blindrelay_proto::timeouts::STANDBY_PING_DELAY;
 use blindrelay_proto::{Instant, Route, StreamId, VerifyingKey};
 use blindrelay_session::message::{Message, Presence};
 use blindrelay_session::{LinkRole, MessageEndpoint};
@@ -155,8 +156,14 @@ impl Line {
 
     /// Tells each source how the relay reaches the reporter, if that has changed. A path crosses at most two relays.
     fn update_presence(&mut self, context: &mut Context<'_>) {
-        let mut statuses = self.reporters.iter().filter_map(|link| context.endpoint.get_status(*link));
-        self.has_reporter = statuses.any(|status| context.now.instant < status.last_received + REPORTER_TIMEOUT);
+        self.has_reporter = self.reporters.iter().any(|link| {
+            let timeout = REPORTER_TIMEOUT
+                + if self.bridges.is_standby(context.now.instant, *link) { STANDBY_PING_DELAY } else { Duration::ZERO };
+            context
+                .endpoint
+                .get_status(*link)
+                .is_some_and(|status| context.now.instant < status.last_received + timeout)
+        });
         let has_transit = self.get_transit_link().is_some();
         let has_scan_failed = self.transit.as_ref().is_some_and(|transit| transit.has_scan_failed());
         for source in &mut self.sources {

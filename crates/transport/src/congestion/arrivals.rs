@@ -34,6 +34,11 @@ const TRAIN_WINDOW_LENGTH: f32 = 30_000.0;
 const MIN_BURST_TIMEOUT: Duration = Duration::from_millis(12);
 /// The reordering window and the rate bound are maxima over one to two of these periods.
 const MAXIMUM_PERIOD_S: u64 = 5;
+/// At an independent loss of 20%, a run has 0.25 packets after its first. The mean covers about this many runs, and an outage
+/// counts as a short one.
+const MIN_RUN_EXCESS: f32 = 0.6;
+const RUN_WINDOW_COUNT: f32 = 24.0;
+const MAX_RUN_EXCESS: u32 = 4;
 /// The time constant of `get_loss`.
 const LOSS_WINDOW_S: f32 = 2.0;
 
@@ -119,6 +124,8 @@ pub struct Arrivals {
     /// Exponentially decayed packet counts.
     expected_weight: f32,
     lost_weight: f32,
+    /// The smoothed number of packets that are lost after the first of a run.
+    run_excess: f32,
     /// The bytes and the seconds of the latest trains.
     train_length: f32,
     train_duration_s: f32,
@@ -159,6 +166,11 @@ impl Arrivals {
     /// Returns the share of recent packets that were lost.
     pub fn get_loss(&self) -> f64 {
         f64::from(self.lost_weight / self.expected_weight.max(1.0)).clamp(0.0, 1.0)
+    }
+
+    /// Returns whether packets are lost in runs that independent losses do not explain.
+    pub fn has_loss_runs(&self) -> bool {
+        self.run_excess > MIN_RUN_EXCESS
     }
 
     /// Returns a lower bound of the bottleneck's bytes per second, or 0.
@@ -279,6 +291,9 @@ impl Arrivals {
         });
         self.expected_weight += skipped_count as f32 + 1.0;
         self.lost_weight += skipped_count as f32;
+        if skipped_count > 0 {
+            self.run_excess += ((skipped_count - 1).min(MAX_RUN_EXCESS) as f32 - self.run_excess) / RUN_WINDOW_COUNT;
+        }
         self.totals.expected_count = packet.counter.saturating_add(1);
         self.totals.outage_count += skipped_count.saturating_sub(MAX_LOSS_RUN_LENGTH);
         self.totals.send_timestamp = packet.timestamp;

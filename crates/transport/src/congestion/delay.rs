@@ -28,11 +28,13 @@ pub struct RoundTrip {
     smoothed_us: u32,
     /// The least recent measurement, or 0 before the first.
     base_us: u32,
+    /// The least of all measurements.
+    least_us: u32,
 }
 
 impl RoundTrip {
     pub fn new(rtt: Duration) -> Self {
-        Self { smoothed_us: rtt.as_micros().min(MAX_RTT_US.into()) as u32, base_us: 0 }
+        Self { smoothed_us: rtt.as_micros().min(MAX_RTT_US.into()) as u32, base_us: 0, least_us: u32::MAX }
     }
 
     pub fn smoothed(&self) -> Duration {
@@ -43,9 +45,15 @@ impl RoundTrip {
         Duration::from_micros(if self.base_us == 0 { self.smoothed_us } else { self.base_us }.into())
     }
 
+    /// Returns how far the round trip exceeds its least value. Unlike `base`, that does not follow a queue that stands.
+    pub fn get_total_rise(&self) -> Duration {
+        Duration::from_micros(self.smoothed_us.saturating_sub(self.least_us).into())
+    }
+
     pub fn record_report(&mut self, now: Instant, totals: &ArrivalTotals, report_timestamp: u16) {
         let rtt_ms = subtract_timestamps(to_timestamp(now), totals.get_echo(report_timestamp));
         let rtt_us = (rtt_ms.max(1) as u32 * 1000).min(MAX_RTT_US);
+        self.least_us = self.least_us.min(rtt_us);
         if self.base_us == 0 {
             self.smoothed_us = rtt_us;
             self.base_us = rtt_us;

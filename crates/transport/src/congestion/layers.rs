@@ -156,9 +156,9 @@ impl LayerSelector {
         self.find_layer(self.max_layer(), f64::INFINITY) == 0
     }
 
-    /// Returns whether the link sends no video, no data frames, and nothing from a source that follows its rate.
+    /// Returns whether the link sends no video, and nothing from a source that follows its rate.
     pub fn has_only_live_audio(&self) -> bool {
-        self.get_source_rate() <= self.get_base_rate() && !self.demand.has_data && !self.demand.is_adaptive
+        self.get_source_rate() <= self.get_base_rate() && !self.demand.is_adaptive
     }
 
     pub fn get_base_rate(&self) -> f64 {

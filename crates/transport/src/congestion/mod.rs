@@ -6,6 +6,7 @@
 
 mod allocation;
 mod arrivals;
+mod audio_path;
 mod bucket;
 mod budget;
 mod delay;
@@ -38,6 +39,7 @@ pub use shared_limit::EgressDemands;
 pub(crate) use votes::Vote;
 
 use self::allocation::{CapMode, VideoRequest};
+use self::audio_path::AudioPath;
 use self::bucket::BucketFit;
 use self::delay::RoundTrip;
 use self::layers::{LayerInput, LayerSelector};
@@ -64,16 +66,10 @@ pub(crate) const OVERLOAD_DURATION: Duration = Duration::from_secs(4);
 const BASE_LAYER_HEADROOM: f64 = 1.25;
 /// Layer 0 has that floor only up to this demand, because a data track may use any rate.
 const MAX_PROTECTED_DEMAND: f64 = 24_000.0;
-/// On a call's narrow link, redundancy adds to a queue of this delay, so each sample halves the loss that gets repair.
-const MAX_REDUNDANCY_DELAY_S: f64 = 0.2;
-/// Such a link sends at `MIN_RATE` once its queue delay exceeds the first of these, until it is below the second. At the
-/// floor of layer 0 the queue would stand, and make every frame stale.
-const DRAIN_START_DELAY_S: f64 = 0.5;
-const DRAIN_END_DELAY_S: f64 = 0.3;
-/// Both apply only for this long after an outage. Any other queue may be a competing flow's, which takes the freed rate.
-const RECOVERY_DURATION: Duration = Duration::from_secs(40);
-/// A longer queue delay of the round trip makes frames stale. It counts as an outage, which not every link observes.
-const MAX_ROUND_TRIP_QUEUE_DELAY: Duration = Duration::from_millis(1500);
+/// A call's link with only audio paces at this share of its path's rate, and may use this multiple of the audio's for repair.
+const AUDIO_PATH_SHARE: f64 = 0.95;
+const AUDIO_HEADROOM: f64 = 6.0;
+const MIN_AUDIO_RATE: f64 = 2500.0;
 
 /// What the controller allows a link to send.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -121,10 +117,9 @@ pub(crate) struct Controller {
     policer: PolicerDetector,
     voter: Voter,
     overload_end: Instant,
-    /// `RECOVERY_DURATION` after the latest sample that indicated an outage.
-    recovery_end: Instant,
-    /// Whether the link sends less than its audio needs, so that its queue shrinks.
-    is_draining_queue: bool,
+    audio_path: AudioPath,
+    /// The pacing rate while the link carries only a call's audio.
+    audio_rate: Option<f64>,
 }
 
 impl Controller {
@@ -157,8 +152,8 @@ impl Controller {
             policer: PolicerDetector::default(),
             voter: Voter::new(now),
             overload_end: Instant::ZERO,
-            recovery_end: Instant::ZERO,
-            is_draining_queue: false,
+            audio_path: AudioPath::default(),
+            audio_rate: None,
         }
     }
 
@@ -187,6 +182,10 @@ impl Controller {
     /// shorter round trip, so the part beyond the longest one that P5 tolerates always counts.
     pub fn get_queue_delay(&self) -> Duration {
         self.rtt().saturating_sub(self.base_rtt().min(MAX_ROUND_TRIP))
+    }
+
+    pub fn get_total_rtt_rise(&self) -> Duration {
+        self.round_trip.get_total_rise()
     }
 
     pub fn has_queue(&self) -> bool {
@@ -309,11 +308,9 @@ impl Controller {
         self.round_trip.record_report(now, &report.totals, report_timestamp);
         let mut sample = self.sampler.take_sample(now, report, report_timestamp, self.loss.link_loss())?;
         self.loss.record_sample(&sample);
-        if sample.spans_outage() || self.get_queue_delay() > MAX_ROUND_TRIP_QUEUE_DELAY {
-            self.recovery_end = now + RECOVERY_DURATION;
-        }
-        let is_audio_call = config.is_interactive && self.layers.has_only_live_audio();
-        if is_audio_call && self.bucket.rate() < MAX_PROTECTED_DEMAND {
+        self.audio_path.record_sample(&sample);
+        let is_audio_call = self.is_audio_call(config);
+        if is_audio_call {
             sample.discard_outage_loss();
         }
         sample.previous_link_rate = self.bucket.last_train_rate();
@@ -331,7 +328,6 @@ impl Controller {
             self.loss.discard_recent_samples();
             self.loss.halve_link_loss();
         }
-        self.limit_audio_queue(&sample, is_audio_call && now < self.recovery_end);
         // A link without media has too few trains to tell a shared queue from a narrow path.
         let has_shared_queue = sample.has_shared_queue() && self.get_source_rate() > 0.0;
         if has_shared_queue || (change == bucket::Change::OverflowRate && sample.has_heavy_loss()) {
@@ -352,6 +348,11 @@ impl Controller {
         if self.layers.max_layer() > self.policy.max_layer {
             self.bucket.add_headroom(self.get_source_rate() / self.media_share);
         }
+        // A probe for video needs the bucket's rate.
+        let is_paced_for_audio =
+            self.is_audio_call(config) && self.layers.get_probed_rate(now).is_none() && self.get_source_rate() > 0.0;
+        self.audio_rate =
+            self.audio_path.get_rate().filter(|_| is_paced_for_audio).map(|rate| self.get_audio_rate(rate));
         self.update_policy(now);
         tracing::trace!(
             ?change,
@@ -400,14 +401,24 @@ impl Controller {
         change
     }
 
-    /// Reduces the redundancy, and then the audio, of an audio call that `is_recovering` behind a narrow path's queue.
-    fn limit_audio_queue(&mut self, sample: &Sample, is_recovering: bool) {
-        let is_narrow = is_recovering && sample.get_link_rate().max(sample.previous_link_rate) < MAX_PROTECTED_DEMAND;
-        if is_narrow && sample.min_delay_s > MAX_REDUNDANCY_DELAY_S {
-            self.loss.halve_link_loss();
-        }
-        let max_delay_s = if self.is_draining_queue { DRAIN_END_DELAY_S } else { DRAIN_START_DELAY_S };
-        self.is_draining_queue = is_narrow && sample.min_delay_s > max_delay_s;
+    /// Returns whether the link carries a call's live audio, at most with a little data.
+    pub fn is_audio_call(&self, config: &LinkConfig) -> bool {
+        config.is_interactive && self.layers.has_only_live_audio() && self.get_source_rate() <= MAX_PROTECTED_DEMAND
+    }
+
+    pub fn audio_path(&self) -> &AudioPath {
+        &self.audio_path
+    }
+
+    /// Returns the pacing rate of an audio call on a path of `path_rate`.
+    fn get_audio_rate(&self, path_rate: f64) -> f64 {
+        let demand = self.get_source_rate() / self.media_share;
+        // Jitter spreads trains too, so without a queue they slow no audio.
+        let min_rate = if self.has_queue { 0.0 } else { demand * BASE_LAYER_HEADROOM };
+        (path_rate * AUDIO_PATH_SHARE)
+            .min(self.bucket.rate().max(demand * AUDIO_HEADROOM))
+            .max(min_rate)
+            .max(MIN_AUDIO_RATE)
     }
 
     fn apply_rate_floor(&mut self, sample: &Sample, backlog_length: f64, config: &LinkConfig) {
@@ -438,7 +449,7 @@ impl Controller {
         let probe_target =
             self.layers.get_probed_rate(now).map(|rate| self.bucket.get_padding_target(rate / self.media_share));
         self.policy = SendPolicy {
-            pacing_rate: if self.is_draining_queue { bucket::MIN_RATE } else { self.bucket.rate() },
+            pacing_rate: self.audio_rate.unwrap_or(self.bucket.rate()),
             burst_length: self.bucket.get_burst_length(),
             repair_loss,
             max_layer: self.layers.max_layer(),

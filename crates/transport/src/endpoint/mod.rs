@@ -77,6 +77,8 @@ pub struct Endpoint {
     rolled_back_links: VecDeque<LinkId>,
     /// The narrow rate of the latest closed link that had one, and when it expires.
     closed_narrow_rate: Option<(f64, Instant)>,
+    /// When a client's call last had a link with a narrow path.
+    last_narrow_time: Option<Instant>,
     timers: Timers,
     replies: Vec<(SocketAddr, Vec<u8>)>,
     output: Output,
@@ -112,6 +114,7 @@ impl Endpoint {
             held: VecDeque::new(),
             rolled_back_links: VecDeque::new(),
             closed_narrow_rate: None,
+            last_narrow_time: None,
             timers: Timers::default(),
             replies: Vec::new(),
             output: Output { now: Instant::ZERO, events: VecDeque::new(), tap: None },
@@ -441,6 +444,12 @@ impl Endpoint {
                 // All links of a client leave through its one access link.
                 if self.responder.is_none() && link.has_recent_overload_evidence(now) {
                     self.budget.record_overload(now);
+                }
+                if self.responder.is_none() && link.config.is_interactive {
+                    self.last_narrow_time = self.last_narrow_time.max(link.get_narrow_call_rate().map(|_| now));
+                    link.set_narrow_sibling(
+                        self.last_narrow_time.is_some_and(|time| now < time + NARROW_RATE_LIFETIME),
+                    );
                 }
                 link.update_egress_overload(now, &self.budget);
                 let previous_length = link.sent_length();

@@ -76,6 +76,10 @@ impl Batch {
         self.0.source.len()
     }
 
+    pub(crate) fn get_symbol_count(&self) -> usize {
+        self.0.symbol_count
+    }
+
     pub(crate) fn get_datagram_length(&self) -> usize {
         SYMBOL_OVERHEAD + self.0.symbol_length
     }

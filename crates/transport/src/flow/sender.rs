@@ -61,6 +61,8 @@ pub struct RepairPolicy {
     pub has_margin: bool,
     /// Further bytes, which outlast a run of losses.
     pub spare_length: usize,
+    /// The most symbols beyond the missing ones.
+    pub max_extra_count: usize,
 }
 
 struct SentBlock {
@@ -330,11 +332,42 @@ impl FlowSender {
             }
             false => get_symbol_count(missing_count, policy.loss, LEAN_REPAIR_FAILURE_TARGET),
         };
+        let count = count.min(missing_count.saturating_add(policy.max_extra_count));
         if is_affordable(count * block.block.get_datagram_length()) {
             block.answer_count = block.answer_count.saturating_add(1);
             block.is_probed = false;
             self.plan_symbols(offset, count);
         }
+    }
+
+    /// Returns whether the next due symbol belongs to a block that has been sent before.
+    pub fn has_due_repeat(&self) -> bool {
+        self.blocks
+            .range(usize::from(self.first_due_offset)..)
+            .find(|block| block.get_due_count() > 0)
+            .is_some_and(|block| block.sent_count > 0)
+    }
+
+    /// Returns the number of the oldest block of which nothing is sent.
+    pub fn get_first_unsent_sequence(&self) -> u16 {
+        self.oldest_sequence.wrapping_add(self.blocks.partition_point(|block| block.sent_count > 0) as u16)
+    }
+
+    /// Plans another symbol of the block that `later_count` blocks follow, if that is unacknowledged and has one symbol of at
+    /// most `max_length` bytes. Returns that length, or 0.
+    pub fn plan_repeat(&mut self, later_count: usize, max_length: usize) -> usize {
+        let Some(offset) = self.blocks.len().checked_sub(later_count + 1).filter(|offset| *offset < WINDOW_BLOCK_COUNT)
+        else {
+            return 0;
+        };
+        let block = &mut self.blocks[offset];
+        let length = block.block.get_length();
+        if block.block.source_count() > 1 || block.get_due_count() > 0 || length > max_length {
+            return 0;
+        }
+        block.is_probed = true;
+        self.plan_symbols(offset, 1);
+        length
     }
 
     fn plan_symbols(&mut self, offset: usize, count: usize) {

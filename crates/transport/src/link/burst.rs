@@ -16,6 +16,7 @@ const PACED_FLOWS: [Flow; 3] = [Flow::Media, Flow::Bulk, Flow::Background];
 const GUARANTEED_SHARES: [f32; Flow::ALL.len()] = [0.0, 0.0, 0.5, 0.15];
 /// The accepted probability that the first burst of a reliable block does not decode, by `Flow`.
 const FAILURE_TARGETS: [f64; Flow::ALL.len()] = [0.0, 0.01, 0.01, 0.2];
+const NARROW_FAILURE_TARGET: f64 = 0.15;
 /// The control flow does not wait for a full bucket, and may overdraw an empty one by this much.
 const CONTROL_OVERDRAFT_LENGTH: f64 = 4.0 * BASE_DATAGRAM_LENGTH as f64;
 /// A deferred message goes out by itself if no media batch takes it along within this time after the send interval.
@@ -118,6 +119,7 @@ impl Link {
         let may_repeat = self.may_repeat(flow);
         let loss = self.get_repair_loss();
         let failure_target = match self.is_setup_flow(flow) {
+            _ if self.is_narrow_call() => NARROW_FAILURE_TARGET,
             true => FAILURE_TARGETS[flow as usize],
             false => self.relax_failure_target(FAILURE_TARGETS[flow as usize]),
         };
@@ -155,6 +157,7 @@ impl Link {
             return self.senders[flow as usize].get_probe_time(delay, false, pacing_rate);
         }
         let rtt = self.controller.rtt() + if self.is_overloaded() { OVERLOAD_PROBE_DELAY } else { Duration::ZERO };
+        let rtt = rtt + self.get_added_acknowledgement_delay();
         self.senders[flow as usize].get_probe_time(rtt, self.may_repeat(flow), pacing_rate)
     }
 
@@ -162,6 +165,7 @@ impl Link {
         matches!(flow, Flow::Control | Flow::Media)
             && self.controller.policy().repair_loss > MIN_REPEAT_LOSS
             && !self.is_overloaded()
+            && !self.is_narrow_call()
             && self.controller.get_queue_delay() < MAX_REPEAT_QUEUE_DELAY
     }
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use blindrelay_proto::Instant;
 
+use super::audio_repair::AudioRepair;
 use super::datagram_size::DatagramSize;
 use super::{BURST_ALLOWANCE, LONG_RTT, Link};
 use crate::congestion::MIN_LONG_DATAGRAM_RATE;
@@ -78,6 +79,7 @@ pub struct MediaStatus {
 #[derive(Default)]
 pub struct MediaState {
     pub size: DatagramSize,
+    pub audio: AudioRepair,
     start_end: Instant,
     /// A feed's first batch is repeated by a timer until it is acknowledged or another one follows.
     is_first_batch: bool,
@@ -191,6 +193,8 @@ impl Link {
         if self.controller.is_rate_limited() {
             self.media.repair_credit = self.media.repair_credit.min(policy.burst_length as f32);
         }
+        let is_audio_packet = self.controller.is_audio_call(self.config) && batch.get_symbol_count() == 1;
+        let audio_count = is_audio_packet.then(|| self.plan_audio_repair(now, batch));
         let mut credit = self.media.repair_credit + allowed_length;
         let mut wire_length = 0.0;
         let mut remaining_length = batch.get_length() as f32;
@@ -203,6 +207,7 @@ impl Link {
             if count > affordable_count {
                 count = affordable_count.max(get_symbol_count(source_count, loss, max_failure_target));
             }
+            count = audio_count.unwrap_or(count);
             credit -= count as f32 * datagram_length;
             wire_length += count as f32 * datagram_length;
             count
@@ -239,7 +244,7 @@ impl Link {
         Some(position)
     }
 
-    fn get_failure_target(&self, now: Instant) -> f64 {
+    pub(super) fn get_failure_target(&self, now: Instant) -> f64 {
         // On an overloaded path, the repair of a joiner's keyframe waits in the queue twice.
         if self.is_overloaded() && !self.media.is_first_batch {
             return self.relax_failure_target(self.config.failure_target);

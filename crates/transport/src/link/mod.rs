@@ -1,6 +1,8 @@
 //! An established link: its keys, flows, congestion controller and timers.
 
+mod audio_repair;
 mod burst;
+mod combiner;
 mod datagram_size;
 mod media;
 mod ping_allowance;
@@ -48,6 +50,8 @@ const MAX_EXEMPT_QUEUE_DELAY: Duration = Duration::from_millis(80);
 const LONG_RTT: Duration = Duration::from_millis(150);
 /// How long the pacer or a stall may delay a media block's first burst without shortening its time for repair.
 const BURST_ALLOWANCE: Duration = Duration::from_secs(2);
+/// Behind a long queue, a receiver waits for a call's missing audio only as long as reordering takes.
+const QUEUED_REPAIR_TIMEOUT: Duration = Duration::from_millis(10);
 
 /// A packet outside the flows, which is sent once and at once.
 enum QueuedPacket {
@@ -295,7 +299,7 @@ impl Link {
     /// Returns what is added to the delay of the first ping.
     fn get_ping_allowance(&self) -> Duration {
         let allowance = self.ping_allowance.get_duration();
-        if self.is_overloaded() { allowance.max(MAX_PING_ALLOWANCE) } else { allowance }
+        if self.is_overloaded() || self.is_narrow_call() { allowance.max(MAX_PING_ALLOWANCE) } else { allowance }
     }
 
     /// Returns the loss that redundancy is computed for. An overload's own loss gets none, or repair would feed it.
@@ -314,7 +318,14 @@ impl Link {
             return DELIVERY_TIMEOUT;
         }
         let rtt = if self.config.waits_for_queue { self.controller.rtt() } else { self.controller.base_rtt() };
-        self.config.min_repair_timeout.max(rtt * 4).max(if has_data {
+        // An answer would be later still than the audio behind this queue, and would delay all of that.
+        if !has_data && self.is_behind_long_queue() {
+            return QUEUED_REPAIR_TIMEOUT;
+        }
+        // Frames that waited for longer would be stale.
+        let max_timeout =
+            if self.controller.is_audio_call(self.config) { self.config.min_repair_timeout * 3 } else { Duration::MAX };
+        self.config.min_repair_timeout.max(max_timeout.min(rtt * 4)).max(if has_data {
             self.config.min_data_repair_timeout
         } else {
             Duration::ZERO

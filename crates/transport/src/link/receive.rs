@@ -78,6 +78,7 @@ impl Link {
         self.request_credit = (self.request_credit + REQUEST_SHARE).min(MAX_REQUEST_CREDIT);
         if is_newest {
             self.is_peer_overloaded = preamble.is_overloaded;
+            self.media.audio.is_peer_narrow = preamble.is_narrow;
         }
         if preamble.requests_report || preamble.is_paced || self.arrivals.is_delay_spread() {
             self.schedule_report(now, SHORT_REPORT_INTERVAL * (1 + u32::from(self.is_overloaded())));
@@ -99,6 +100,14 @@ impl Link {
         }
         if let Some(signal) = signal {
             return self.handle_signal(now, signal, deliver);
+        }
+        if preamble.is_combined && preamble.body_type == BodyType::MediaSymbol {
+            while !body.is_empty() {
+                let symbol;
+                (symbol, body) = codec::decode_prefix(body).map_err(|_| DropReason::MalformedDatagram)?;
+                self.handle_symbol(now, Flow::Media, preamble, symbol, counters, deliver)?;
+            }
+            return Ok(());
         }
         if let Some(&flow) = Flow::ALL.get(preamble.body_type as usize) {
             return self.handle_symbol(now, flow, preamble, body, counters, deliver);
@@ -165,7 +174,7 @@ impl Link {
             self.schedule_report(now, REPORT_INTERVAL);
         } else if flow != Flow::Media || header.block == 0 {
             // A joiner's feed waits for the acknowledgement of its first batch.
-            self.schedule_feedback(now + ACKNOWLEDGEMENT_DELAY);
+            self.schedule_feedback(now + ACKNOWLEDGEMENT_DELAY + self.get_added_acknowledgement_delay());
         }
         let gap = now + self.arrivals.get_reordering_window();
         let block = match (preamble.ends_block, preamble.is_paced) {
@@ -240,6 +249,7 @@ impl Link {
             self.handle_requests(now, feedback, covered_time, counters);
         }
         if is_newest {
+            self.media.audio.has_loss_runs = feedback.media_flags & Feedback::LOSS_RUN_FLAG != 0;
             self.media.receives_data = feedback.media_flags & Feedback::MEDIA_DATA_FLAG != 0;
             self.media.receives_adaptive_media = feedback.media_flags & Feedback::MEDIA_ADAPTIVE_FLAG != 0;
             // A relay must not prolong the wait of its viewers and children.
@@ -270,13 +280,15 @@ impl Link {
         let is_distant = self.controller.base_rtt() >= LONG_RTT && !self.is_overloaded();
         let spare_duration_s =
             if is_distant { self.controller.base_rtt().as_secs_f64() * SPARE_RTT_SHARE } else { 0.0 };
-        RepairPolicy { loss, has_margin, spare_length: (spare_duration_s * self.controller.get_source_rate()) as usize }
+        let spare_length = (spare_duration_s * self.controller.get_source_rate()) as usize;
+        RepairPolicy { loss, has_margin, spare_length, max_extra_count: usize::MAX }
     }
 
     fn handle_requests(&mut self, now: Instant, feedback: &Feedback, covered_time: Instant, counters: &mut Counters) {
         let retry_rate = RETRY_SHARE * self.controller.policy().pacing_rate;
         for request in &feedback.requests {
-            let policy = self.get_repair_policy(request.flow);
+            let mut policy = self.get_repair_policy(request.flow);
+            policy.max_extra_count = self.get_answer_margin(now);
             let sender = &mut self.senders[request.flow as usize];
             if request.flow == Flow::Media && !sender.holds_block(request) {
                 // The reply's `oldest_media_block` tells the peer to stop waiting.

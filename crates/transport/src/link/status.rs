@@ -49,7 +49,8 @@ pub struct LinkStatus {
     pub queue_delay: Duration,
     /// When the last authentic packet arrived.
     pub last_received: Instant,
-    /// What is added to the delay of the first ping, because the peer is short of CPU.
+    /// What is added to the delay of the first ping, because the peer is short of CPU or the path of rate. On a call's
+    /// narrow link it includes the time of two repeats.
     pub ping_allowance: Duration,
     /// Since when the peer has reported none of the pings and symbols that it was sent. Media alone is reported every
     /// 500 ms, and the rest at once.
@@ -62,6 +63,8 @@ pub struct LinkStatus {
     pub rate: f64,
     /// Whether `rate` is near a bottleneck that the link has met, rather than a lower bound.
     pub is_rate_measured: bool,
+    /// The UDP payload bytes per second of a call's path towards the peer, if trains have shown that it has little room beside audio.
+    pub narrow_rate: Option<f64>,
     /// The highest layer that the link may send.
     pub max_layer: usize,
     /// Whether the link's controller or the endpoint's budget has lowered `max_layer` below the highest on offer.
@@ -113,12 +116,14 @@ impl Link {
             base_rtt: controller.base_rtt(),
             queue_delay: self.controller.get_queue_delay(),
             last_received: self.last_received,
-            ping_allowance: self.get_ping_allowance(),
+            ping_allowance: self.get_ping_allowance()
+                + if self.is_narrow_call() { 2 * self.get_narrow_ping_interval() } else { Duration::ZERO },
             unanswered_since: Some(self.unanswered_since).filter(|time| *time != Instant::MAX),
             loss: controller.policy().repair_loss,
             total_loss: controller.get_total_loss(),
             rate: controller.policy().pacing_rate,
             is_rate_measured: controller.is_rate_measured(),
+            narrow_rate: self.get_narrow_call_rate(),
             max_layer: controller.policy().max_layer,
             is_congested: controller.is_congested(),
             is_path_overloaded: self.is_overloaded(),

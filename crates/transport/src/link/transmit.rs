@@ -7,9 +7,10 @@ use blindrelay_proto::timeouts::{MAX_SEND_INTERVAL, PING_INTERVAL, REPORT_TIMEOU
 use blindrelay_proto::{Counters, Instant, Outbox, codec};
 
 use super::burst::Burst;
+use super::combiner::SymbolCombiner;
 use super::{BURST_ALLOWANCE, Delivery, Link, QueuedPacket};
 use crate::cipher::SealingWriter;
-use crate::flow::{Flow, WINDOW_BLOCK_COUNT};
+use crate::flow::{Flow, FlowSender, WINDOW_BLOCK_COUNT};
 use crate::packet::{
     BASE_DATAGRAM_LENGTH, BodyType, BurstHalf, DATA_OVERHEAD, Feedback, LONG_DATAGRAM_LENGTH, Preamble, Signal,
     to_timestamp,
@@ -29,6 +30,8 @@ const PING_COPY_PERIOD: Duration = Duration::from_millis(400);
 pub(super) const MAX_FEEDBACK_COPY_COUNT: u8 = 4;
 /// Feedback that is older than this goes along with any burst, which keeps the peer's estimates current.
 const FEEDBACK_REFRESH_INTERVAL: Duration = Duration::from_millis(700);
+/// It exceeds the usual interval of audio packets.
+const AUDIO_FEEDBACK_LEAD: Duration = Duration::from_millis(65);
 /// Nothing acknowledges a close, so it is sent this many times.
 const CLOSE_COPY_COUNT: usize = 3;
 const MAX_SIGNAL_LENGTH: usize = 16;
@@ -49,6 +52,8 @@ struct PacketWriter<'a> {
     last_body_length: usize,
     is_paced: bool,
     is_overloaded: bool,
+    is_narrow: bool,
+    is_combined: bool,
     has_urgent_control: bool,
 }
 
@@ -59,7 +64,7 @@ impl PacketWriter<'_> {
         preamble.has_feedback = may_carry_feedback
             && !self.feedback.is_empty()
             && bare_length + self.feedback.len() <= BASE_DATAGRAM_LENGTH;
-        preamble.is_overloaded = self.is_overloaded;
+        (preamble.is_overloaded, preamble.is_narrow) = (self.is_overloaded, self.is_narrow);
         let feedback = if preamble.has_feedback { std::mem::take(&mut self.feedback) } else { &[] };
         let parts = [&preamble.encode(), feedback, body[0], body[1]];
         self.sent_length += self.output.write_packet(self.destination, preamble.timestamp, parts);
@@ -77,12 +82,25 @@ impl PacketWriter<'_> {
         self.destination = address;
     }
 
+    /// Writes the first `count` due symbols of `sender`, with the repeats of a call's audio inside the next packet.
+    fn write_combined_symbols(&mut self, now: Instant, count: usize, sender: &mut FlowSender) {
+        let mut combiner = SymbolCombiner::new(sender.get_first_unsent_sequence());
+        sender.send_symbols(now, count, |header, symbol, ends_block| combiner.add_symbol(header, symbol, ends_block));
+        self.burst_count -= count - combiner.packets.len();
+        for packet in combiner.packets {
+            self.is_combined = packet.symbols.len() > 1;
+            self.write_burst_packet(BodyType::MediaSymbol, packet.ends_block, [&packet.encode(), &[]]);
+        }
+        self.is_combined = false;
+    }
+
     #[inline(always)]
     fn write_burst_packet(&mut self, body_type: BodyType, ends_block: bool, body: [&[u8]; 2]) {
         let preamble = Preamble {
             requests_report: self.requests_report,
             is_paced: self.is_paced,
             ends_block,
+            is_combined: self.is_combined,
             is_deferred: body_type == BodyType::ControlSymbol && !self.has_urgent_control,
             half: BurstHalf::from_index(self.burst_index, self.burst_count),
             ..Preamble::new(self.timestamp, body_type)
@@ -91,7 +109,7 @@ impl PacketWriter<'_> {
         // A packet that is longer than its predecessor costs another send, and a shorter one of feedback alone does not.
         let length = body[0].len() + body[1].len();
         let is_repeated_length = std::mem::replace(&mut self.last_body_length, length) == length;
-        let saves_send = is_repeated_length && self.feedback.len() <= length && !self.is_overloaded;
+        let saves_send = is_repeated_length && self.feedback.len() <= length && !self.is_overloaded && !self.is_narrow;
         self.write_packet(preamble, self.burst_index == self.burst_count && !saves_send, body);
     }
 }
@@ -121,7 +139,8 @@ impl Link {
         let is_ping_due = self.get_ping_time(is_sending) <= now;
         let has_control = burst.symbol_counts[Flow::Control as usize] > 0;
         let is_feedback_due = is_ping_due
-            || self.get_feedback_time() <= now
+            || self.get_feedback_time() <= now + self.get_feedback_lead(is_sending)
+            || (is_sending && self.controller.is_audio_call(self.config) && self.receiving_flows.contains(Flow::Media))
             || (has_control && self.feedback_deadline != Instant::MAX)
             || (is_sending && now >= self.last_feedback + FEEDBACK_REFRESH_INTERVAL);
         let has_ended = self.get_end_time() <= now || self.sealer.is_exhausted();
@@ -130,7 +149,7 @@ impl Link {
             signals.fill(Some(Signal::Close));
         } else if is_ping_due {
             let copy_count = 1 + (now - self.last_received).as_micros() / PING_COPY_PERIOD.as_micros();
-            let max_count = if self.is_overloaded() { 1 } else { MAX_FEEDBACK_COPY_COUNT };
+            let max_count = if self.is_overloaded() || self.is_narrow_call() { 1 } else { MAX_FEEDBACK_COPY_COUNT };
             signals[0] = Some(Signal::Ping { copy_count: copy_count.min(max_count.into()) as u8 });
         }
         // The peer acknowledges a control symbol at once, so that serves as a ping.
@@ -175,7 +194,10 @@ impl Link {
         let is_overloaded = self.has_found_overload();
         let has_urgent_control =
             self.sending_flows.contains(Flow::Control) && self.senders[Flow::Control as usize].is_urgent();
+        let is_audio_call = self.controller.is_audio_call(self.config);
         let mut writer = PacketWriter {
+            is_combined: false,
+            is_narrow: self.has_found_narrow_path(),
             has_urgent_control,
             is_overloaded,
             output: self.sealer.create_writer(outbox),
@@ -197,6 +219,10 @@ impl Link {
         };
         for flow in flows.into_iter().filter(|flow| burst.symbol_counts[*flow as usize] > 0) {
             let count = burst.symbol_counts[flow as usize];
+            if flow == Flow::Media && is_audio_call && self.senders[flow as usize].has_due_repeat() {
+                writer.write_combined_symbols(now, count, &mut self.senders[flow as usize]);
+                continue;
+            }
             self.senders[flow as usize].send_symbols(now, count, |header, symbol, ends_block| {
                 writer.write_burst_packet(flow.into(), ends_block, [&header.encode(), symbol]);
             });
@@ -240,6 +266,11 @@ impl Link {
         time.max(self.last_feedback + interval)
     }
 
+    /// Returns how much earlier feedback is sent if the link `is_sending`, because a call's audio saves it a packet.
+    fn get_feedback_lead(&self, is_sending: bool) -> Duration {
+        if is_sending && self.controller.is_audio_call(self.config) { AUDIO_FEEDBACK_LEAD } else { Duration::ZERO }
+    }
+
     fn get_skip_time(&self) -> Instant {
         if !self.receiving_flows.contains(Flow::Media) {
             return Instant::MAX;
@@ -253,9 +284,16 @@ impl Link {
             .unwrap_or(Instant::MAX)
     }
 
+    pub(super) fn get_narrow_ping_interval(&self) -> Duration {
+        (self.controller.base_rtt() + PING_INTERVAL).min(OVERLOAD_PING_INTERVAL)
+    }
+
     /// Returns when the next ping is due, or `Instant::MAX`. A responder pings only while it `is_sending`.
     fn get_ping_time(&self, is_sending: bool) -> Instant {
-        let min_interval = if self.is_overloaded() { OVERLOAD_PING_INTERVAL } else { PING_INTERVAL };
+        let mut min_interval = if self.is_overloaded() { OVERLOAD_PING_INTERVAL } else { PING_INTERVAL };
+        if self.is_narrow_call() {
+            min_interval = min_interval.max(self.get_narrow_ping_interval());
+        }
         if !self.is_initiator {
             let time = (self.last_received + RESPONDER_PING_DELAY).max(self.last_ping + min_interval * 2);
             return if is_sending { time } else { Instant::MAX };
@@ -289,10 +327,11 @@ impl Link {
                 * Feedback::MEDIA_RESENT_FLAG)
                 | (u8::from(self.media.sends_data) * Feedback::MEDIA_DATA_FLAG)
                 | (u8::from(self.media.sends_held_media) * Feedback::MEDIA_HELD_FLAG)
-                | (u8::from(self.media.sends_adaptive_media) * Feedback::MEDIA_ADAPTIVE_FLAG),
+                | (u8::from(self.media.sends_adaptive_media) * Feedback::MEDIA_ADAPTIVE_FLAG)
+                | (u8::from(self.arrivals.has_loss_runs()) * Feedback::LOSS_RUN_FLAG),
             requests: Default::default(),
         };
-        let may_repeat = !self.is_overloaded() && self.request_credit > 0.0;
+        let may_repeat = !self.is_overloaded() && self.request_credit > 0.0 && !self.is_narrow_call();
         for flow in [Flow::Control, Flow::Media, Flow::Bulk, Flow::Background] {
             if self.receiving_flows.contains(flow) {
                 self.receivers[flow as usize].take_requests(

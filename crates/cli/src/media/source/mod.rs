@@ -210,7 +210,7 @@ impl Source {
     pub fn poll_input(&mut self, context: &mut Context<'_>) -> Poll<Result<Option<Input>>> {
         loop {
             if let Some(frames) = self.decoder.take_frames()? {
-                let can_be_late = !self.supports_backpressure() || self.is_live_call() && !is_data(&frames);
+                let can_be_late = !self.supports_backpressure() || self.is_live_call();
                 return Poll::Ready(Ok(Some(Input { frames, capture_time: can_be_late.then_some(self.arrival_time) })));
             }
             if self.has_ended {

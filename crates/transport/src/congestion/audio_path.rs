@@ -1,0 +1,46 @@
+//! The rate of a path that carries only a call's audio.
+//!
+//! Such a link never fills its pacer, so the bucket learns nothing from it. But the copies of an audio packet are a train.
+
+use blindrelay_proto::Instant;
+
+use super::sample::Sample;
+
+/// The weight of earlier trains falls to a half in this time.
+const TRAIN_WINDOW_S: f64 = 1.0;
+/// An estimate needs trains of this many bytes.
+const MIN_TRAIN_LENGTH: f64 = 100.0;
+/// Each train counts as this much longer, for the resolution of the receiver's clock.
+const MIN_SECONDS_PER_BYTE: f64 = 1e-7;
+/// The least queue delay of a report shows a queue from this value on.
+const MIN_QUEUE_DELAY_S: f64 = 0.06;
+
+#[derive(Default)]
+pub struct AudioPath {
+    /// Exponentially decayed sums over the trains.
+    train_length: f64,
+    train_duration_s: f64,
+    last_train: Instant,
+    queue_delay_s: f64,
+}
+
+impl AudioPath {
+    pub fn record_sample(&mut self, sample: &Sample) {
+        self.queue_delay_s = sample.min_delay_s;
+        if sample.train_length >= MIN_TRAIN_LENGTH {
+            let age_s = (sample.now - std::mem::replace(&mut self.last_train, sample.now)).as_secs_f64();
+            let decay = TRAIN_WINDOW_S / (TRAIN_WINDOW_S + age_s);
+            self.train_length = self.train_length * decay + sample.train_length;
+            self.train_duration_s = self.train_duration_s * decay + sample.train_duration_s;
+        }
+    }
+
+    /// Returns the UDP payload bytes per second of the bottleneck, once there was a train.
+    pub fn get_rate(&self) -> Option<f64> {
+        (self.train_length > 0.0).then(|| 1.0 / (self.train_duration_s / self.train_length + MIN_SECONDS_PER_BYTE))
+    }
+
+    pub fn has_queue(&self) -> bool {
+        self.queue_delay_s > MIN_QUEUE_DELAY_S
+    }
+}

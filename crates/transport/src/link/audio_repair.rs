@@ -1,0 +1,160 @@
+//! How a call's link repeats audio packets, each of which is a block of one symbol.
+//!
+//! A **copy** directly follows its packet in a datagram of its own, so it costs no delay. A **repeat** goes inside the
+//! datagram of a later packet, which takes fewer bytes and outlasts a run of losses. Both get only the rate that the path
+//! has left. `journal/narrow-calls.md` has the measurements behind the constants.
+
+use std::time::Duration;
+
+use blindrelay_proto::Instant;
+use blindrelay_proto::timeouts::MAX_ROUND_TRIP;
+
+use super::{LONG_RTT, Link};
+use crate::Batch;
+use crate::flow::{Flow, get_symbol_count};
+
+/// The IPv4 and UDP headers, which no other rate of a link includes.
+const IP_HEADER_LENGTH: f64 = 28.0;
+/// About that of a report.
+const MIN_DATAGRAM_LENGTH: f64 = 100.0;
+/// A path with fewer UDP payload bytes per second is narrow.
+const MAX_NARROW_RATE: f64 = 20_000.0;
+/// Redundancy stops when all packets of the link take this share of the path's rate.
+const MAX_UTILIZATION: f64 = 0.92;
+/// The limits of the credit, in seconds of that rate.
+const MAX_CREDIT_S: f64 = 0.12;
+const MAX_DEBT_S: f64 = 0.4;
+/// Packets get copies if those fit this share of the path, and otherwise repeats.
+const MAX_COPY_SHARE: f64 = 0.85;
+/// While a request can be answered in time, a second copy is sent only if this share of the pairs would be lost.
+const MAX_PAIR_FAILURE: f64 = 0.055;
+/// Under runs of losses, a packet is repeated in the datagrams that follow these many others.
+const RUN_REPEAT_OFFSETS: [usize; 4] = [0, 1, 3, 5];
+/// A path that is not known to have this multiple of the audio's rate is measured with a copy at the first interval, and
+/// any path with a queue at the second.
+const WIDE_RATIO: f64 = 4.0;
+const PROBE_INTERVAL: Duration = Duration::from_secs(2);
+const QUEUE_PROBE_INTERVAL: Duration = Duration::from_millis(500);
+const NARROW_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+pub struct AudioRepair {
+    /// The seconds for which the path would be idle at `MAX_UTILIZATION`.
+    credit_s: f64,
+    /// The time, and the link's bytes with IP headers, at the last update of `credit_s`.
+    update_time: Instant,
+    sent_length: f64,
+    last_copy: Instant,
+    /// That of the newest audio packet.
+    datagram_length: f64,
+    /// What the peer has stated.
+    pub has_loss_runs: bool,
+    pub is_peer_narrow: bool,
+    has_narrow_sibling: bool,
+}
+
+impl Link {
+    /// Returns whether this is a call's link on which a few extra packets delay the audio. It then sends its pings, its
+    /// requests and its control messages about once in a round trip.
+    pub(super) fn is_narrow_call(&self) -> bool {
+        self.config.is_interactive && (self.media.audio.is_peer_narrow || self.has_found_narrow_path())
+    }
+
+    /// Only this is stated to the peer. If it included the peer's own statement, neither would ever end.
+    pub(super) fn has_found_narrow_path(&self) -> bool {
+        let is_narrow = |rate| rate < MAX_NARROW_RATE;
+        self.config.is_interactive
+            && self.controller.audio_path().get_rate().map_or(self.media.audio.has_narrow_sibling, is_narrow)
+    }
+
+    /// Returns the rate of the path towards the peer, if this is a call's link and its own trains show a narrow one.
+    pub fn get_narrow_call_rate(&self) -> Option<f64> {
+        self.controller.audio_path().get_rate().filter(|_| self.has_found_narrow_path())
+    }
+
+    /// Records whether another link of the same client is narrow, which stands until this one has measured its path.
+    pub fn set_narrow_sibling(&mut self, has_narrow_sibling: bool) {
+        self.media.audio.has_narrow_sibling = has_narrow_sibling;
+    }
+
+    /// Returns how much longer an acknowledgement waits for an audio packet that can carry it.
+    pub(super) fn get_added_acknowledgement_delay(&self) -> Duration {
+        if self.is_narrow_call() { NARROW_ACKNOWLEDGEMENT_DELAY } else { Duration::ZERO }
+    }
+
+    /// Returns whether a queue delays a call's audio by more than the time for its repair. A link that began behind the
+    /// queue has seen no shorter round trip.
+    pub(super) fn is_behind_long_queue(&self) -> bool {
+        self.controller.is_audio_call(self.config)
+            && (self.controller.get_total_rtt_rise() > self.config.min_repair_timeout
+                || self.controller.rtt() > MAX_ROUND_TRIP + LONG_RTT)
+    }
+
+    /// Returns the path's bytes per second with IP headers.
+    fn get_ip_rate(&self) -> f64 {
+        let payload_rate = self.controller.audio_path().get_rate().unwrap_or(self.controller.policy().pacing_rate);
+        payload_rate * (1.0 + IP_HEADER_LENGTH / self.media.audio.datagram_length.max(MIN_DATAGRAM_LENGTH))
+    }
+
+    /// Returns how many more bytes, with IP headers, the path has room for now.
+    fn get_spare_length(&mut self, now: Instant) -> f64 {
+        let sent_length = self.sent_length as f64 + f64::from(self.sealer.sealed_count()) * IP_HEADER_LENGTH;
+        let rate = self.get_ip_rate() * MAX_UTILIZATION;
+        let audio = &mut self.media.audio;
+        let added_length = sent_length - std::mem::replace(&mut audio.sent_length, sent_length);
+        let elapsed_s = (now - std::mem::replace(&mut audio.update_time, now)).as_secs_f64();
+        audio.credit_s = (audio.credit_s + elapsed_s - added_length / rate).clamp(-MAX_DEBT_S, MAX_CREDIT_S);
+        let spare_length = audio.credit_s * rate - self.senders[Flow::Media as usize].get_queued_length() as f64;
+        // Fast trains behind a queue say nothing about the rate that is left.
+        let is_unknown = self.controller.audio_path().has_queue() && self.get_narrow_call_rate().is_none();
+        if is_unknown { 0.0 } else { spare_length.max(0.0) }
+    }
+
+    /// Returns the most symbols that an answer may have beyond the missing ones. A second round would come too late, so
+    /// there is always one.
+    pub(super) fn get_answer_margin(&mut self, now: Instant) -> usize {
+        let datagram_length = self.media.audio.datagram_length;
+        if datagram_length == 0.0 || !self.controller.is_audio_call(self.config) {
+            return usize::MAX;
+        }
+        ((self.get_spare_length(now) / (datagram_length + IP_HEADER_LENGTH)) as usize).saturating_sub(1).max(1)
+    }
+
+    /// Returns how many symbols of the audio packet in `batch` are sent now, and plans the repeats of earlier packets.
+    pub(super) fn plan_audio_repair(&mut self, now: Instant, batch: &Batch) -> usize {
+        self.media.audio.datagram_length = batch.get_datagram_length() as f64;
+        let packet_length = self.media.audio.datagram_length + IP_HEADER_LENGTH;
+        let loss = self.get_repair_loss();
+        let mut count = get_symbol_count(1, loss, self.get_failure_target(now));
+        let mut spare_length = self.get_spare_length(now) - packet_length;
+        let packet_rate = self.controller.get_source_rate() / batch.get_length() as f64;
+        let has_room = 2.0 * packet_length * packet_rate <= self.get_ip_rate() * MAX_COPY_SHARE;
+        let offsets: &[usize] = match count {
+            1 => &[],
+            _ if !has_room || self.is_behind_long_queue() => &[0],
+            _ if self.media.audio.has_loss_runs && !self.is_overloaded() => &RUN_REPEAT_OFFSETS,
+            _ => &[],
+        };
+        for offset in offsets {
+            spare_length -= self.senders[Flow::Media as usize].plan_repeat(*offset, spare_length as usize) as f64;
+            count = 1;
+        }
+        count = count.min(1 + (spare_length / packet_length) as usize);
+        if self.controller.base_rtt() < LONG_RTT {
+            count = count.min(get_symbol_count(1, loss, MAX_PAIR_FAILURE).max(2));
+        }
+        if self.get_probe_interval().is_some_and(|interval| now >= self.media.audio.last_copy + interval) {
+            count = count.max(2);
+        }
+        if count > 1 {
+            self.media.audio.last_copy = now;
+        }
+        count
+    }
+
+    fn get_probe_interval(&self) -> Option<Duration> {
+        let path = self.controller.audio_path();
+        let is_wide = path.get_rate() > Some(WIDE_RATIO * self.controller.get_source_rate());
+        if path.has_queue() { Some(QUEUE_PROBE_INTERVAL) } else { (!is_wide).then_some(PROBE_INTERVAL) }
+    }
+}
