@@ -91,6 +91,10 @@ pub struct CallOptions {
     /// The longest audio frame of the input; every audio frame is padded to it [default: 160]
     #[arg(long, value_name = "BYTES", value_parser = clap::value_parser!(u16).range(1..))]
     max_audio_bytes: Option<u16>,
+    /// Restart --input-command whenever another audio bitrate fits the path. The command must encode Opus at the constant
+    /// rate of $BLINDRELAY_AUDIO_BITRATE bit/s, in frames of 20 ms
+    #[arg(long, requires = "input_command", conflicts_with_all = ["max_audio_bytes", "input_mode", "input"])]
+    follow_audio_bitrate: bool,
     #[command(flatten)]
     source: SourceOptions,
     #[command(flatten)]
@@ -110,7 +114,9 @@ impl CallOptions {
 
     /// Opens the input and the output, which precedes any traffic because either may be refused.
     async fn open_media(&self, role: SenderRole, output: Output) -> Result<(Source, Sink)> {
-        Ok((Source::open(&self.source, role, output)?, Sink::open(&self.sink).await?))
+        let mut source = Source::open(&self.source, role, output)?;
+        source.follows_audio_bitrate = self.follow_audio_bitrate;
+        Ok((source, Sink::open(&self.sink).await?))
     }
 }
 
@@ -126,6 +132,8 @@ struct Party {
     connected_call: Cell<Option<Option<CallId>>>,
     /// The call about which the reporter has been asked.
     ringing_call: Cell<Option<CallId>>,
+    /// The `padded_length` of the newest audio frame.
+    audio_length: Cell<usize>,
     /// The sum over all calls.
     unconfirmed_frame_count: Cell<u64>,
     /// The reliable frames that were not confirmed in the calls before `connected_call`.
@@ -238,6 +246,7 @@ impl Party {
             incoming_call: Cell::new(None),
             connected_call: Cell::new(None),
             ringing_call: Cell::new(None),
+            audio_length: Cell::new(0),
             unconfirmed_frame_count: Cell::new(0),
             earlier_undelivered_count: Cell::new(0),
         }
@@ -428,6 +437,7 @@ impl Client for Party {
                 CallEvent::Gap { frame_count } => return Some(Update::Gap { frame_count }),
                 CallEvent::KeyframeRequested => return Some(Update::KeyframeRequested),
                 CallEvent::Bitrate { bits_per_second } => return Some(Update::Bitrate { bits_per_second }),
+                CallEvent::AudioBitrate { bits_per_second } => return Some(Update::AudioBitrate { bits_per_second }),
                 CallEvent::RelayChanged { address } => return Some(Update::RelayChanged { address }),
                 CallEvent::Carrier(event) => return Some(Update::Carrier(event)),
                 CallEvent::Incoming { call, .. } => self.incoming_call.set(Some(call)),
@@ -444,6 +454,11 @@ impl Client for Party {
     }
 
     async fn send_frames(&self, frames: Vec<OutgoingFrame>, capture_time: Option<Instant>) -> Result<(), Error> {
+        // The source states the length in each frame, so that the padding changes exactly when its encoder does.
+        let length = frames[0].padded_length;
+        if length > 0 && self.audio_length.replace(length) != length {
+            self.call.set_max_audio_length(length).await?;
+        }
         self.call.send_renditions(frames, capture_time).await
     }
 

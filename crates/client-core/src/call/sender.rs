@@ -49,7 +49,7 @@ pub struct MediaSender {
     /// The payload bytes of the open bundle. Each audio frame counts as the longest so far, so no estimate follows the speech.
     open_payload_length: usize,
     max_audio_length: usize,
-    audio_budget: AudioBudget,
+    pub audio_budget: AudioBudget,
     /// The lower of both links' media rates.
     audio_path_rate: Option<f64>,
     /// The media bytes per second that both links carry, once the relay has reported on the other party's.

@@ -141,8 +141,9 @@ impl CallNode {
     }
 
     fn start_session(&mut self, now: Now, state: CallState) {
-        // The bundles of an earlier session would not open.
-        self.sender = MediaSender::new(self.connection.stream());
+        // The bundles of an earlier session would not open. The encoder still follows the advice of that session.
+        self.sender.audio_budget =
+            std::mem::replace(&mut self.sender, MediaSender::new(self.connection.stream())).audio_budget;
         if matches!(self.role, Role::Caller(_)) {
             // A bridge may lead to a listener that has crashed.
             self.paths.forget_bridges();

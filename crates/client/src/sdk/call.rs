@@ -231,6 +231,12 @@ impl Call {
         self.get_connected_handle().get_transfer_progress()
     }
 
+    /// Replaces [`CallOptions::max_audio_length`] from the next frame on, after the encoder has followed
+    /// [`CallEvent::AudioBitrate`]. Change it only for that event, since relays see the change.
+    pub async fn set_max_audio_length(&self, payload_length: usize) -> Result<(), Error> {
+        self.driver.call(move |node, _| node.session_mut().set_max_audio_length(payload_length)).await
+    }
+
     /// Asks the other party for a keyframe, for example after a gap.
     pub async fn request_keyframe(&self) -> Result<(), Error> {
         self.get_connected_handle().request_keyframe().await

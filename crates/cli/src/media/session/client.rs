@@ -70,6 +70,9 @@ pub enum Update {
     Bitrate {
         bits_per_second: u64,
     },
+    AudioBitrate {
+        bits_per_second: u64,
+    },
     RelayChanged {
         address: SocketAddr,
     },

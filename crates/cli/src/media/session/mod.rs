@@ -152,6 +152,9 @@ impl<C: Client> Session<'_, C> {
             match (&update, &self.sender) {
                 (Update::State(state), Some(sender)) => sender.handle_state(state),
                 (Update::KeyframeRequested, Some(sender)) => sender.request_keyframe(),
+                (Update::AudioBitrate { bits_per_second }, Some(sender)) => {
+                    sender.follow_audio_bitrate(*bits_per_second)
+                }
                 _ => {}
             }
             self.printer.report_update(&update);

@@ -133,6 +133,10 @@ impl EventPrinter {
             Update::Bitrate { bits_per_second } => {
                 self.print_json_event("bitrate", json!({ "bits_per_second": bits_per_second }));
             }
+            Update::AudioBitrate { bits_per_second } => self.output.print_notice(
+                json!({ "event": "audio_bitrate", "bits_per_second": bits_per_second }),
+                format!("the path carries audio of {} kbit/s at a constant rate", bits_per_second / 1000),
+            ),
             Update::Carrier(event) => print_carrier_event(self.output, *event),
             Update::Unknown => {}
             Update::Failover { reason } => self.print_json_event("failover", json!({ "reason": reason })),

@@ -130,6 +130,17 @@ impl<'a, C: Client> Sender<'a, C> {
         self.source.borrow_mut().request_keyframe();
     }
 
+    /// Restarts an encoder that follows the advice with `bits_per_second`.
+    pub fn follow_audio_bitrate(&self, bits_per_second: u64) {
+        if self.has_recipient.get() {
+            let result = self.source.borrow_mut().follow_audio_bitrate(bits_per_second, &mut self.totals.borrow_mut());
+            self.record_error(
+                result.map(|discarded| self.delivery.borrow_mut().unsent_data_count += discarded.data_count),
+            );
+            self.recipient_change.notify_one();
+        }
+    }
+
     pub fn update_totals(&self) {
         self.source.borrow().update_totals(&mut self.totals.borrow_mut());
     }
@@ -262,7 +273,7 @@ impl<'a, C: Client> Sender<'a, C> {
             _ if self.mode == InputMode::File => true,
             SenderRole::Publisher => input.capture_time.is_none() && !self.has_sent.get(),
             SenderRole::Standby => false,
-            SenderRole::Caller | SenderRole::Listener => input.capture_time.is_none(),
+            SenderRole::Caller | SenderRole::Listener => input.capture_time.is_none() || is_data(&input.frames),
         };
         // Only a file or a broadcast is offered before its first recipient.
         let recipient = self.recipient_count.get().max(1);

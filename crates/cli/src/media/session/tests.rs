@@ -94,7 +94,7 @@ impl Client for MockClient {
         if self.link.get() == Link::Paused || self.payloads.borrow().len() != call_count {
             return Err(SealError::Paused.into());
         }
-        if self.link.get() == Link::Slow && capture_time.is_some() {
+        if self.link.get() == Link::Slow && capture_time.is_some() && !crate::media::source::is_data(&frames) {
             return Err(Error::Late);
         }
         self.payloads.borrow_mut()[call_count - 1] += str::from_utf8(&frames[0].frame.payload).unwrap();

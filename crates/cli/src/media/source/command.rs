@@ -30,6 +30,8 @@ enum CommandState {
 /// Dropping it stops the command, and waits for its exit.
 pub struct CommandInput {
     script: String,
+    /// The bits per second that the command is told, if it follows the advice.
+    pub audio_bitrate: Option<u64>,
     output: Output,
     max_chunk_count: usize,
     /// `None` if a failure of the command is a failure of the input.
@@ -48,6 +50,7 @@ impl CommandInput {
         poll_interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Self {
             script,
+            audio_bitrate: None,
             output,
             max_chunk_count,
             restart_delay: restarts.then_some(MIN_RESTART_DELAY),
@@ -98,8 +101,9 @@ impl CommandInput {
                         ready!(self.poll_interval.poll_tick(context));
                         continue;
                     }
-                    let group = ProcessGroup::spawn(&self.script, self.max_chunk_count, self.output)
-                        .context("cannot start --input-command")?;
+                    let group =
+                        ProcessGroup::spawn(&self.script, self.audio_bitrate, self.max_chunk_count, self.output)
+                            .context("cannot start --input-command")?;
                     self.state = CommandState::Running { group, start_time: Instant::now() };
                 }
                 CommandState::Running { group, start_time } => {

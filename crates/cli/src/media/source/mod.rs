@@ -15,7 +15,7 @@ use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
-use blindrelay_client::OutgoingFrame;
+use blindrelay_client::{OutgoingFrame, Track};
 use tokio::time::Sleep;
 
 use self::command::CommandInput;
@@ -36,6 +36,9 @@ const PAUSE_TIMEOUT: Duration = Duration::from_millis(150);
 const BLOCKING_CHUNK_COUNT: usize = 2;
 /// How far a call reads a live pipe ahead, so that a backlog forms here, where its age is known, and not in the encoder.
 const LIVE_CHUNK_COUNT: usize = 1024;
+/// What a command that follows the advice is told at the answer, and the frames that it must make of that.
+const INITIAL_AUDIO_BITRATE: u64 = 32_000;
+const AUDIO_FRAMES_PER_SECOND: u64 = 50;
 
 /// One frame, or the renditions of one picture.
 pub struct Input {
@@ -57,6 +60,7 @@ pub struct Source {
     /// Is printed when the session starts.
     pub warning: Option<&'static str>,
     producer: Producer,
+    pub follows_audio_bitrate: bool,
     decoder: InputDecoder,
     /// When the newest input of `decoder` arrived.
     arrival_time: Instant,
@@ -99,6 +103,7 @@ impl Source {
             role,
             mode,
             warning: None,
+            follows_audio_bitrate: false,
             producer,
             decoder: InputDecoder::new(format),
             arrival_time: Instant::now(),
@@ -130,6 +135,7 @@ impl Source {
     /// Begins the input of a new recipient: starts a command, or discards all that a call's live input has supplied.
     pub fn start(&mut self, totals: &mut Totals) -> Result<()> {
         if let Producer::Command(command) = &mut self.producer {
+            command.audio_bitrate = self.follows_audio_bitrate.then_some(INITIAL_AUDIO_BITRATE);
             command.start();
         } else if self.is_live_call() {
             self.discard_backlog(totals)?;
@@ -145,6 +151,19 @@ impl Source {
             command.stop();
             self.decoder.reset();
             self.has_ended = false;
+        }
+        result
+    }
+
+    /// Restarts a command that follows the advice with `bits_per_second`. Returns the frames that were still waiting.
+    pub fn follow_audio_bitrate(&mut self, bits_per_second: u64, totals: &mut Totals) -> Result<DiscardedFrames> {
+        if !self.follows_audio_bitrate || self.has_ended {
+            return Ok(DiscardedFrames::default());
+        }
+        let result = self.stop(totals);
+        if let Producer::Command(command) = &mut self.producer {
+            command.audio_bitrate = Some(bits_per_second);
+            command.start();
         }
         result
     }
@@ -209,7 +228,11 @@ impl Source {
     /// Returns the next input, or `None` at its end. After [`start`](Self::start), it must be polled again.
     pub fn poll_input(&mut self, context: &mut Context<'_>) -> Poll<Result<Option<Input>>> {
         loop {
-            if let Some(frames) = self.decoder.take_frames()? {
+            if let Some(mut frames) = self.decoder.take_frames()? {
+                if let (Producer::Command(command), Track::Audio) = (&self.producer, frames[0].frame.track) {
+                    frames[0].padded_length =
+                        (command.audio_bitrate.unwrap_or(0) / 8 / AUDIO_FRAMES_PER_SECOND) as usize;
+                }
                 let can_be_late = !self.supports_backpressure() || self.is_live_call();
                 return Poll::Ready(Ok(Some(Input { frames, capture_time: can_be_late.then_some(self.arrival_time) })));
             }
@@ -254,5 +277,29 @@ impl Source {
                 self.decoder.handle_end();
             }
         }
+    }
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn command_is_restarted_with_the_advised_audio_bitrate() {
+    let script = r#"printf '\1\0\0\5%s' "$BLINDRELAY_AUDIO_BITRATE"; exec sleep 600"#;
+    let command = CommandInput::new(script.to_owned(), false, LIVE_CHUNK_COUNT, Output { is_json: true });
+    let mut source =
+        Source::new(Producer::Command(Box::new(command)), SenderRole::Caller, InputMode::Live, MediaFormat::Frames);
+    source.follows_audio_bitrate = true;
+    let totals = &mut Totals::default();
+    for (advice, expected_bitrate, expected_length) in
+        [(None, "32000", 80), (Some(12_000), "12000", 30), (None, "32000", 80)]
+    {
+        match advice {
+            Some(bits_per_second) => source.follow_audio_bitrate(bits_per_second, totals).map(drop).unwrap(),
+            None => source.start(totals).unwrap(),
+        }
+        let input = std::future::poll_fn(|context| source.poll_input(context)).await.unwrap().unwrap();
+        assert_eq!(
+            (&input.frames[0].frame.payload[..], input.frames[0].padded_length),
+            (expected_bitrate.as_bytes(), expected_length)
+        );
     }
 }

@@ -24,6 +24,7 @@ const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_LOG_LINE_LENGTH: usize = 4096;
 /// Its value identifies one run of the command.
 const RUN_VARIABLE: &str = "BLINDRELAY_INPUT_RUN";
+const AUDIO_BITRATE_VARIABLE: &str = "BLINDRELAY_AUDIO_BITRATE";
 /// Defines `signal_detached SIGNAL GROUP_ID`, which signals each process outside that group whose environment has `$1`.
 const SIGNAL_FUNCTION: &str = r#"entry=$1; signal_detached() {
     for path in $(grep -lszxF "$entry" /proc/[0-9]*/environ); do
@@ -98,10 +99,11 @@ pub struct ProcessGroup {
 
 impl ProcessGroup {
     /// Starts `script` without standard input, and prints its standard error to `output`.
-    pub fn spawn(script: &str, max_chunk_count: usize, output: Output) -> io::Result<Self> {
+    pub fn spawn(script: &str, audio_bitrate: Option<u64>, max_chunk_count: usize, output: Output) -> io::Result<Self> {
         let watchdog = Watchdog::spawn()?;
         let mut command = create_shell_command(script, watchdog.get_group_id());
         command.env(RUN_VARIABLE, &watchdog.run_id);
+        command.envs(audio_bitrate.map(|bitrate| (AUDIO_BITRATE_VARIABLE, bitrate.to_string())));
         let mut shell = command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
         let (stdout, stderr) = shell.stdout.take().zip(shell.stderr.take()).expect("both streams are piped");
         let stdout = PipeReader::start(stdout.into(), max_chunk_count)?;
