@@ -415,8 +415,10 @@ impl Controller {
         let demand = self.get_source_rate() / self.media_share;
         // Jitter spreads trains too, so without a queue they slow no audio.
         let min_rate = if self.has_queue { 0.0 } else { demand * BASE_LAYER_HEADROOM };
+        // The rate that video has met stands, since a token bucket passes the short trains of audio at any rate.
+        let headroom = if self.layers.is_lowered() { 0.0 } else { AUDIO_HEADROOM };
         (path_rate * AUDIO_PATH_SHARE)
-            .min(self.bucket.rate().max(demand * AUDIO_HEADROOM))
+            .min(self.bucket.rate().max(demand * headroom))
             .max(min_rate)
             .max(MIN_AUDIO_RATE)
     }
