@@ -141,7 +141,7 @@ pub struct Preamble {
     pub is_deferred: bool,
     /// The body has several media symbols, each with its header after its length as a varint.
     pub is_combined: bool,
-    /// The sender has found that the path of this call's link, or of its other links, has little room beside audio.
+    /// The sender has found that the path of this call's link has little room beside audio.
     pub is_narrow: bool,
 }
 

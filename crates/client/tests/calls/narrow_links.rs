@@ -76,7 +76,6 @@ fn every_call_resumes_within_3_seconds_of_an_outage() {
 }
 
 #[test]
-#[should_panic(expected = "of the audio arrives")]
 fn audio_arrives_at_80_kbps() {
     let percentage = exchange_audio(&mut start_call(80, 200, 0), 10);
     assert!(percentage >= 50, "only {percentage}% of the audio arrives");

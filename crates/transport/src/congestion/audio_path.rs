@@ -35,6 +35,16 @@ impl AudioPath {
         }
     }
 
+    /// Takes `rate` as the result of one train, unless there was one. Returns whether it has.
+    pub fn assume_rate(&mut self, now: Instant, rate: f64) -> bool {
+        let is_unknown = self.train_length == 0.0;
+        if is_unknown {
+            (self.train_length, self.train_duration_s, self.last_train) =
+                (MIN_TRAIN_LENGTH, MIN_TRAIN_LENGTH / rate, now);
+        }
+        is_unknown
+    }
+
     /// Returns the UDP payload bytes per second of the bottleneck, once there was a train.
     pub fn get_rate(&self) -> Option<f64> {
         (self.train_length > 0.0).then(|| 1.0 / (self.train_duration_s / self.train_length + MIN_SECONDS_PER_BYTE))

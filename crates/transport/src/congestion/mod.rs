@@ -70,6 +70,8 @@ const MAX_PROTECTED_DEMAND: f64 = 24_000.0;
 const AUDIO_PATH_SHARE: f64 = 0.95;
 const AUDIO_HEADROOM: f64 = 6.0;
 const MIN_AUDIO_RATE: f64 = 2500.0;
+/// A call's path with a lower rate is narrow.
+pub(crate) const MAX_NARROW_RATE: f64 = 20_000.0;
 
 /// What the controller allows a link to send.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -349,10 +351,9 @@ impl Controller {
             self.bucket.add_headroom(self.get_source_rate() / self.media_share);
         }
         // A probe for video needs the bucket's rate.
-        let is_paced_for_audio =
-            self.is_audio_call(config) && self.layers.get_probed_rate(now).is_none() && self.get_source_rate() > 0.0;
-        self.audio_rate =
-            self.audio_path.get_rate().filter(|_| is_paced_for_audio).map(|rate| self.get_audio_rate(rate));
+        let is_paced_for_audio = self.is_audio_call(config) && self.layers.get_probed_rate(now).is_none();
+        let applies = |rate: &f64| is_paced_for_audio && (self.get_source_rate() > 0.0 || *rate < MAX_NARROW_RATE);
+        self.audio_rate = self.audio_path.get_rate().filter(applies).map(|rate| self.get_audio_rate(rate));
         self.update_policy(now);
         tracing::trace!(
             ?change,
@@ -406,6 +407,14 @@ impl Controller {
         config.is_interactive && self.layers.has_only_live_audio() && self.get_source_rate() <= MAX_PROTECTED_DEMAND
     }
 
+    /// Starts a call's link from the narrow `rate` that is known from elsewhere, unless it has measured its path.
+    pub fn assume_audio_rate(&mut self, now: Instant, rate: f64) {
+        if self.audio_path.assume_rate(now, rate) {
+            self.audio_rate = Some(rate * AUDIO_PATH_SHARE);
+            self.update_policy(now);
+        }
+    }
+
     pub fn audio_path(&self) -> &AudioPath {
         &self.audio_path
     }
@@ -417,10 +426,7 @@ impl Controller {
         let min_rate = if self.has_queue { 0.0 } else { demand * BASE_LAYER_HEADROOM };
         // The rate that video has met stands, since a token bucket passes the short trains of audio at any rate.
         let headroom = if self.layers.is_lowered() { 0.0 } else { AUDIO_HEADROOM };
-        (path_rate * AUDIO_PATH_SHARE)
-            .min(self.bucket.rate().max(demand * headroom))
-            .max(min_rate)
-            .max(MIN_AUDIO_RATE)
+        (path_rate * AUDIO_PATH_SHARE).min(self.bucket.rate().max(demand * headroom)).max(min_rate).max(MIN_AUDIO_RATE)
     }
 
     fn apply_rate_floor(&mut self, sample: &Sample, backlog_length: f64, config: &LinkConfig) {

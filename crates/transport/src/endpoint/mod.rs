@@ -77,8 +77,8 @@ pub struct Endpoint {
     rolled_back_links: VecDeque<LinkId>,
     /// The narrow rate of the latest closed link that had one, and when it expires.
     closed_narrow_rate: Option<(f64, Instant)>,
-    /// When a client's call last had a link with a narrow path.
-    last_narrow_time: Option<Instant>,
+    /// The rate of the narrow path of a client's call, from which its new links start, and when that expires.
+    narrow_call_rate: Option<(f64, Instant)>,
     timers: Timers,
     replies: Vec<(SocketAddr, Vec<u8>)>,
     output: Output,
@@ -114,7 +114,7 @@ impl Endpoint {
             held: VecDeque::new(),
             rolled_back_links: VecDeque::new(),
             closed_narrow_rate: None,
-            last_narrow_time: None,
+            narrow_call_rate: None,
             timers: Timers::default(),
             replies: Vec::new(),
             output: Output { now: Instant::ZERO, events: VecDeque::new(), tap: None },
@@ -446,10 +446,14 @@ impl Endpoint {
                     self.budget.record_overload(now);
                 }
                 if self.responder.is_none() && link.config.is_interactive {
-                    self.last_narrow_time = self.last_narrow_time.max(link.get_narrow_call_rate().map(|_| now));
-                    link.set_narrow_sibling(
-                        self.last_narrow_time.is_some_and(|time| now < time + NARROW_RATE_LIFETIME),
-                    );
+                    if let Some((rate, _)) = self.narrow_call_rate.filter(|(_, expiry)| now < *expiry) {
+                        link.controller.assume_audio_rate(now, rate);
+                    }
+                    // The link with the media has the newest measurement.
+                    if link.has_media(now) {
+                        self.narrow_call_rate =
+                            link.get_narrow_call_rate().map(|rate| (rate, now + NARROW_RATE_LIFETIME));
+                    }
                 }
                 link.update_egress_overload(now, &self.budget);
                 let previous_length = link.sent_length();

@@ -11,14 +11,15 @@ use blindrelay_proto::timeouts::MAX_ROUND_TRIP;
 
 use super::{LONG_RTT, Link};
 use crate::Batch;
+use crate::congestion::MAX_NARROW_RATE;
 use crate::flow::{Flow, get_symbol_count};
 
 /// The IPv4 and UDP headers, which no other rate of a link includes.
 const IP_HEADER_LENGTH: f64 = 28.0;
 /// About that of a report.
 const MIN_DATAGRAM_LENGTH: f64 = 100.0;
-/// A path with fewer UDP payload bytes per second is narrow.
-const MAX_NARROW_RATE: f64 = 20_000.0;
+/// What a new link assumes if its peer has found the other direction narrow.
+const ASSUMED_NARROW_RATE: f64 = 12_000.0;
 /// Redundancy stops when all packets of the link take this share of the path's rate.
 const MAX_UTILIZATION: f64 = 0.92;
 /// The limits of the credit, in seconds of that rate.
@@ -49,32 +50,28 @@ pub struct AudioRepair {
     datagram_length: f64,
     /// What the peer has stated.
     pub has_loss_runs: bool,
-    pub is_peer_narrow: bool,
-    has_narrow_sibling: bool,
+    is_peer_narrow: bool,
 }
 
 impl Link {
     /// Returns whether this is a call's link on which a few extra packets delay the audio. It then sends its pings, its
     /// requests and its control messages about once in a round trip.
     pub(super) fn is_narrow_call(&self) -> bool {
-        self.config.is_interactive && (self.media.audio.is_peer_narrow || self.has_found_narrow_path())
+        self.config.is_interactive && (self.media.audio.is_peer_narrow || self.get_narrow_call_rate().is_some())
     }
 
-    /// Only this is stated to the peer. If it included the peer's own statement, neither would ever end.
-    pub(super) fn has_found_narrow_path(&self) -> bool {
-        let is_narrow = |rate| rate < MAX_NARROW_RATE;
-        self.config.is_interactive
-            && self.controller.audio_path().get_rate().map_or(self.media.audio.has_narrow_sibling, is_narrow)
-    }
-
-    /// Returns the rate of the path towards the peer, if this is a call's link and its own trains show a narrow one.
+    /// Returns the rate of the path towards the peer, if this is a call's link and that is narrow. Only this is stated to
+    /// the peer. If it included the peer's own statement, neither would ever end.
     pub fn get_narrow_call_rate(&self) -> Option<f64> {
-        self.controller.audio_path().get_rate().filter(|_| self.has_found_narrow_path())
+        self.controller.audio_path().get_rate().filter(|rate| self.config.is_interactive && *rate < MAX_NARROW_RATE)
     }
 
-    /// Records whether another link of the same client is narrow, which stands until this one has measured its path.
-    pub fn set_narrow_sibling(&mut self, has_narrow_sibling: bool) {
-        self.media.audio.has_narrow_sibling = has_narrow_sibling;
+    /// Records whether the peer has found its own direction narrow, which a new link then assumes for both.
+    pub(super) fn record_peer_narrowness(&mut self, now: Instant, is_narrow: bool) {
+        self.media.audio.is_peer_narrow = is_narrow;
+        if is_narrow && self.config.is_interactive {
+            self.controller.assume_audio_rate(now, ASSUMED_NARROW_RATE);
+        }
     }
 
     /// Returns how much longer an acknowledgement waits for an audio packet that can carry it.
@@ -105,9 +102,9 @@ impl Link {
         let elapsed_s = (now - std::mem::replace(&mut audio.update_time, now)).as_secs_f64();
         audio.credit_s = (audio.credit_s + elapsed_s - added_length / rate).clamp(-MAX_DEBT_S, MAX_CREDIT_S);
         let spare_length = audio.credit_s * rate - self.senders[Flow::Media as usize].get_queued_length() as f64;
-        // Fast trains behind a queue say nothing about the rate that is left.
-        let is_unknown = self.controller.audio_path().has_queue() && self.get_narrow_call_rate().is_none();
-        if is_unknown { 0.0 } else { spare_length.max(0.0) }
+        // Redundancy would keep a queue from draining. A long one on a narrow path is a download's, which never drains.
+        let is_standing = self.is_behind_long_queue() && self.get_narrow_call_rate().is_some();
+        if self.controller.audio_path().has_queue() && !is_standing { 0.0 } else { spare_length.max(0.0) }
     }
 
     /// Returns the most symbols that an answer may have beyond the missing ones. A second round would come too late, so
@@ -124,7 +121,11 @@ impl Link {
     pub(super) fn plan_audio_repair(&mut self, now: Instant, batch: &Batch) -> usize {
         self.media.audio.datagram_length = batch.get_datagram_length() as f64;
         let packet_length = self.media.audio.datagram_length + IP_HEADER_LENGTH;
-        let loss = self.get_repair_loss();
+        let mut loss = self.get_repair_loss();
+        if self.is_narrow_call() {
+            // Such a path has no room for the loss that a new link assumes.
+            loss = loss.min(self.controller.get_total_loss());
+        }
         let mut count = get_symbol_count(1, loss, self.get_failure_target(now));
         let mut spare_length = self.get_spare_length(now) - packet_length;
         let packet_rate = self.controller.get_source_rate() / batch.get_length() as f64;

@@ -78,7 +78,7 @@ impl Link {
         self.request_credit = (self.request_credit + REQUEST_SHARE).min(MAX_REQUEST_CREDIT);
         if is_newest {
             self.is_peer_overloaded = preamble.is_overloaded;
-            self.media.audio.is_peer_narrow = preamble.is_narrow;
+            self.record_peer_narrowness(now, preamble.is_narrow);
         }
         if preamble.requests_report || preamble.is_paced || self.arrivals.is_delay_spread() {
             self.schedule_report(now, SHORT_REPORT_INTERVAL * (1 + u32::from(self.is_overloaded())));

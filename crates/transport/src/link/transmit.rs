@@ -197,7 +197,7 @@ impl Link {
         let is_audio_call = self.controller.is_audio_call(self.config);
         let mut writer = PacketWriter {
             is_combined: false,
-            is_narrow: self.has_found_narrow_path(),
+            is_narrow: self.get_narrow_call_rate().is_some(),
             has_urgent_control,
             is_overloaded,
             output: self.sealer.create_writer(outbox),
