@@ -63,7 +63,8 @@ impl AudioBudget {
         let audio_rate = f64::from(self.audio_rate.get_kbps()) * 125.0;
         let duration_s = match get_min_duration_s(audio_rate, 2.0, media_rate) {
             duration_s if duration_s <= 2.0 * MAX_REPEATED_DURATION_S => duration_s.min(MAX_REPEATED_DURATION_S),
-            _ => get_min_duration_s(audio_rate, 1.0, media_rate),
+            // Long packets have few IP headers, so the media rate is nearly all that the path has.
+            _ => get_min_duration_s(audio_rate, 1.0, media_rate / WIRE_RATIO),
         };
         (media_rate < MAX_NARROW_RATE).then(|| Duration::from_secs_f64(duration_s))
     }

@@ -55,19 +55,20 @@ impl CallNode {
         }
     }
 
-    /// Returns whether `signal` belongs to an interrupted call, and would displace the audio on the narrow `link`. A link is
-    /// reliable, so all retries of an outage and their replies would pass at its end.
+    /// Returns whether `signal` is a retry that would displace the audio on `link`. A link is reliable, so all retries of an
+    /// outage and their replies would pass at its end. Behind a token bucket, only that shows that the link is narrow.
     fn is_redundant_signal(&self, now: Instant, link: LinkId, signal: &[u8]) -> bool {
-        let status = self.connection.endpoint.get_status(link);
-        let Some(status) = status.filter(|status| status.narrow_rate.is_some() && self.session.has_call()) else {
+        let Some(status) = self.connection.endpoint.get_status(link).filter(|_| self.session.has_call()) else {
             return false;
         };
+        let (is_cut_off, is_narrow) = (self.last_outage == Some(now), status.narrow_rate.is_some());
         if matches!(self.role, Role::Caller(_)) && signal.len() >= MIN_HELLO_LENGTH {
             let is_resuming =
                 self.last_outage > Some(now - RESUMPTION_DURATION) && !self.session.is_changing_session(now);
-            return is_resuming || status.unacknowledged_control_length >= MIN_HELLO_LENGTH;
+            let has_pending_hello = status.unacknowledged_control_length >= MIN_HELLO_LENGTH;
+            return (is_narrow && is_resuming) || (has_pending_hello && (is_narrow || is_cut_off));
         }
-        self.last_outage == Some(now) && status.unacknowledged_control_length > 0 && !self.session.is_closing()
+        is_narrow && is_cut_off && status.unacknowledged_control_length > 0 && !self.session.is_closing()
     }
 
     fn handle_session_event(&mut self, now: Now, event: e2ee::CallEvent) {

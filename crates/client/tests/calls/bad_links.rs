@@ -193,7 +193,7 @@ fn sizes_and_times_of_datagrams_do_not_follow_the_speech() {
 #[test]
 fn advised_audio_bitrate_follows_the_narrower_link() {
     for (party, ip_kbps, expected_bitrate) in
-        [(CALLER, 56, Some(12_000)), (LISTENER, 56, Some(12_000)), (CALLER, 88, Some(16_000)), (CALLER, 200, None)]
+        [(CALLER, 48, Some(8000)), (LISTENER, 48, Some(8000)), (CALLER, 88, Some(16_000)), (CALLER, 200, None)]
     {
         let mut network = Network::new(2, 0);
         network.add_caller(create_path(40.0, 0.0, 0, 0).link);

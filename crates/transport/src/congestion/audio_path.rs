@@ -14,6 +14,10 @@ const MIN_TRAIN_LENGTH: f64 = 100.0;
 const MIN_SECONDS_PER_BYTE: f64 = 1e-7;
 /// The least queue delay of a report shows a queue from this value on.
 const MIN_QUEUE_DELAY_S: f64 = 0.06;
+/// A queue is the link's own if its packets arrive at this share of the path's rate. The second applies once the queue has
+/// stood for so long that no report shows in which direction it is.
+const MIN_OWN_SHARE: f64 = 0.7;
+const MIN_UNPROVEN_OWN_SHARE: f64 = 0.85;
 
 #[derive(Default)]
 pub struct AudioPath {
@@ -22,10 +26,12 @@ pub struct AudioPath {
     train_duration_s: f64,
     last_train: Instant,
     queue_delay_s: f64,
+    is_draining: bool,
 }
 
 impl AudioPath {
-    pub fn record_sample(&mut self, sample: &Sample) {
+    /// Records `sample` of a link whose round trip `is_inflated`.
+    pub fn record_sample(&mut self, sample: &Sample, is_inflated: bool) {
         self.queue_delay_s = sample.min_delay_s;
         if sample.train_length >= MIN_TRAIN_LENGTH {
             let age_s = (sample.now - std::mem::replace(&mut self.last_train, sample.now)).as_secs_f64();
@@ -33,6 +39,10 @@ impl AudioPath {
             self.train_length = self.train_length * decay + sample.train_length;
             self.train_duration_s = self.train_duration_s * decay + sample.train_duration_s;
         }
+        // A download's queue is mostly its own bytes. It would take the freed rate, so only the link's own queue is drained.
+        let min_share = if self.has_queue() { MIN_OWN_SHARE } else { MIN_UNPROVEN_OWN_SHARE };
+        let arrival_rate = sample.received_length / sample.duration_s;
+        self.is_draining = is_inflated && self.get_rate().is_some_and(|rate| arrival_rate > rate * min_share);
     }
 
     /// Takes `rate` as the result of one train, unless there was one. Returns whether it has.
@@ -48,6 +58,11 @@ impl AudioPath {
     /// Returns the UDP payload bytes per second of the bottleneck, once there was a train.
     pub fn get_rate(&self) -> Option<f64> {
         (self.train_length > 0.0).then(|| 1.0 / (self.train_duration_s / self.train_length + MIN_SECONDS_PER_BYTE))
+    }
+
+    /// Returns whether the link must send less than the path carries, because its own packets fill a queue.
+    pub fn is_draining(&self) -> bool {
+        self.is_draining
     }
 
     pub fn has_queue(&self) -> bool {

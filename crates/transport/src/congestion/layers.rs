@@ -161,6 +161,10 @@ impl LayerSelector {
         self.get_source_rate() <= self.get_base_rate() && !self.demand.is_adaptive
     }
 
+    pub fn has_data(&self) -> bool {
+        self.demand.has_data
+    }
+
     pub fn get_base_rate(&self) -> f64 {
         self.get_rate(0)
     }

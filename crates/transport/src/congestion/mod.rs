@@ -67,8 +67,11 @@ const BASE_LAYER_HEADROOM: f64 = 1.25;
 /// Layer 0 has that floor only up to this demand, because a data track may use any rate.
 const MAX_PROTECTED_DEMAND: f64 = 24_000.0;
 /// A call's link with only audio paces at this share of its path's rate, and may use this multiple of the audio's for repair.
-const AUDIO_PATH_SHARE: f64 = 0.95;
+pub(crate) const AUDIO_PATH_SHARE: f64 = 0.95;
 const AUDIO_HEADROOM: f64 = 6.0;
+/// It paces at this share while its own packets fill a queue of this delay.
+const DRAIN_SHARE: f64 = 0.6;
+const MIN_DRAINED_DELAY: Duration = Duration::from_millis(300);
 const MIN_AUDIO_RATE: f64 = 2500.0;
 /// A call's path with a lower rate is narrow.
 pub(crate) const MAX_NARROW_RATE: f64 = 20_000.0;
@@ -186,8 +189,10 @@ impl Controller {
         self.rtt().saturating_sub(self.base_rtt().min(MAX_ROUND_TRIP))
     }
 
-    pub fn get_total_rtt_rise(&self) -> Duration {
-        self.round_trip.get_total_rise()
+    /// Returns whether queues add more than `delay` to the round trip, even if they have stood for long. A link that began
+    /// behind one has seen no shorter round trip, so the part beyond the longest one that P5 tolerates always counts.
+    pub fn is_rtt_inflated(&self, delay: Duration) -> bool {
+        self.round_trip.get_total_rise() > delay || self.rtt() > MAX_ROUND_TRIP + delay / 2
     }
 
     pub fn has_queue(&self) -> bool {
@@ -310,7 +315,7 @@ impl Controller {
         self.round_trip.record_report(now, &report.totals, report_timestamp);
         let mut sample = self.sampler.take_sample(now, report, report_timestamp, self.loss.link_loss())?;
         self.loss.record_sample(&sample);
-        self.audio_path.record_sample(&sample);
+        self.audio_path.record_sample(&sample, self.is_rtt_inflated(MIN_DRAINED_DELAY));
         let is_audio_call = self.is_audio_call(config);
         if is_audio_call {
             sample.discard_outage_loss();
@@ -421,11 +426,14 @@ impl Controller {
 
     /// Returns the pacing rate of an audio call on a path of `path_rate`.
     fn get_audio_rate(&self, path_rate: f64) -> f64 {
+        if self.audio_path.is_draining() {
+            return (path_rate * DRAIN_SHARE).max(MIN_AUDIO_RATE);
+        }
         let demand = self.get_source_rate() / self.media_share;
         // Jitter spreads trains too, so without a queue they slow no audio.
         let min_rate = if self.has_queue { 0.0 } else { demand * BASE_LAYER_HEADROOM };
-        // The rate that video has met stands, since a token bucket passes the short trains of audio at any rate.
-        let headroom = if self.layers.is_lowered() { 0.0 } else { AUDIO_HEADROOM };
+        // The rate that video or data has met stands, since a token bucket passes the short trains of audio at any rate.
+        let headroom = if self.layers.is_lowered() || self.layers.has_data() { 0.0 } else { AUDIO_HEADROOM };
         (path_rate * AUDIO_PATH_SHARE).min(self.bucket.rate().max(demand * headroom)).max(min_rate).max(MIN_AUDIO_RATE)
     }
 

@@ -7,7 +7,6 @@
 use std::time::Duration;
 
 use blindrelay_proto::Instant;
-use blindrelay_proto::timeouts::MAX_ROUND_TRIP;
 
 use super::{LONG_RTT, Link};
 use crate::Batch;
@@ -79,12 +78,9 @@ impl Link {
         if self.is_narrow_call() { NARROW_ACKNOWLEDGEMENT_DELAY } else { Duration::ZERO }
     }
 
-    /// Returns whether a queue delays a call's audio by more than the time for its repair. A link that began behind the
-    /// queue has seen no shorter round trip.
+    /// Returns whether a queue delays a call's audio by more than the time for its repair.
     pub(super) fn is_behind_long_queue(&self) -> bool {
-        self.controller.is_audio_call(self.config)
-            && (self.controller.get_total_rtt_rise() > self.config.min_repair_timeout
-                || self.controller.rtt() > MAX_ROUND_TRIP + LONG_RTT)
+        self.controller.is_audio_call(self.config) && self.controller.is_rtt_inflated(self.config.min_repair_timeout)
     }
 
     /// Returns the path's bytes per second with IP headers.
@@ -102,9 +98,10 @@ impl Link {
         let elapsed_s = (now - std::mem::replace(&mut audio.update_time, now)).as_secs_f64();
         audio.credit_s = (audio.credit_s + elapsed_s - added_length / rate).clamp(-MAX_DEBT_S, MAX_CREDIT_S);
         let spare_length = audio.credit_s * rate - self.senders[Flow::Media as usize].get_queued_length() as f64;
-        // Redundancy would keep a queue from draining. A long one on a narrow path is a download's, which never drains.
+        // Redundancy would keep a queue from draining. Only a download's, on a narrow path, never drains.
         let is_standing = self.is_behind_long_queue() && self.get_narrow_call_rate().is_some();
-        if self.controller.audio_path().has_queue() && !is_standing { 0.0 } else { spare_length.max(0.0) }
+        let path = self.controller.audio_path();
+        if path.is_draining() || (path.has_queue() && !is_standing) { 0.0 } else { spare_length.max(0.0) }
     }
 
     /// Returns the most symbols that an answer may have beyond the missing ones. A second round would come too late, so

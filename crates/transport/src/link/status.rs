@@ -7,7 +7,7 @@ use blindrelay_proto::Instant;
 
 use super::Link;
 use crate::Flow;
-use crate::congestion::get_media_share;
+use crate::congestion::{AUDIO_PATH_SHARE, get_media_share};
 use crate::packet::ArrivalTotals;
 
 /// The packets in one direction of a link since its start.
@@ -98,7 +98,7 @@ pub struct LinkStatus {
 impl LinkStatus {
     /// Returns the media bytes per second that fit the path after headers and repair.
     pub fn get_media_rate(&self) -> f64 {
-        self.rate * get_media_share(self.loss)
+        self.narrow_rate.map_or(self.rate, |rate| self.rate.min(rate * AUDIO_PATH_SHARE)) * get_media_share(self.loss)
     }
 }
 
