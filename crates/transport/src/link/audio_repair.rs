@@ -53,6 +53,11 @@ pub struct AudioRepair {
 }
 
 impl Link {
+    /// Returns whether this module plans the link's repair. Bursts of data would take its credit when they cause loss.
+    pub(super) fn uses_audio_repair(&self) -> bool {
+        self.controller.is_audio_call(self.config) && !self.media.sends_data
+    }
+
     /// Returns whether this is a call's link on which a few extra packets delay the audio. It then sends its pings, its
     /// requests and its control messages about once in a round trip.
     pub(super) fn is_narrow_call(&self) -> bool {
@@ -108,7 +113,7 @@ impl Link {
     /// there is always one.
     pub(super) fn get_answer_margin(&mut self, now: Instant) -> usize {
         let datagram_length = self.media.audio.datagram_length;
-        if datagram_length == 0.0 || !self.controller.is_audio_call(self.config) {
+        if datagram_length == 0.0 || !self.uses_audio_repair() {
             return usize::MAX;
         }
         ((self.get_spare_length(now) / (datagram_length + IP_HEADER_LENGTH)) as usize).saturating_sub(1).max(1)

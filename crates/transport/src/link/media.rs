@@ -193,7 +193,7 @@ impl Link {
         if self.controller.is_rate_limited() {
             self.media.repair_credit = self.media.repair_credit.min(policy.burst_length as f32);
         }
-        let is_audio_packet = self.controller.is_audio_call(self.config) && batch.get_symbol_count() == 1;
+        let is_audio_packet = self.uses_audio_repair() && batch.get_symbol_count() == 1;
         let audio_count = is_audio_packet.then(|| self.plan_audio_repair(now, batch));
         let mut credit = self.media.repair_credit + allowed_length;
         let mut wire_length = 0.0;
