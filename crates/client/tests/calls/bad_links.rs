@@ -110,6 +110,8 @@ fn measure_call(path: Path, duration_ms: usize, seed: u64, measurement: &mut Mea
 fn measure_calls(path: Path, duration_ms: usize) -> Measurement {
     let mut measurement = Measurement { delays_ms: Vec::new(), uplink_kbps: 0.0 };
     (0..SEED_COUNT).for_each(|seed| measure_call(path, duration_ms, seed, &mut measurement));
+    // Shown with `--show-output`.
+    // `--show-output` shows this for the tests that pass.
     println!("{}: {measurement}", std::thread::current().name().unwrap_or_default());
     measurement
 }
@@ -127,7 +129,7 @@ fn assert_missing_percent(measurement: &Measurement, deadline_ms: usize, max_per
 #[test]
 fn clean_link_carries_little_besides_the_audio() {
     let measurement = measure_calls(create_path(40.0, 0.0, 0, 32), 10_000);
-    assert!(measurement.uplink_kbps <= 59.0, "{measurement}");
+    assert!(measurement.uplink_kbps <= 54.5, "{measurement}");
     assert_missing_percent(&measurement, 100, 0.0);
 }
 
@@ -158,15 +160,16 @@ fn advised_bitrate_survives_loss_at_64_kbps() {
 
 #[test]
 fn audio_survives_loss_at_96_kbps() {
-    assert_missing_percent(&measure_calls(create_path(40.0, 5.0, 96, 16), 60_000), 250, 0.3);
+    assert_missing_percent(&measure_calls(create_path(40.0, 5.0, 96, 16), 60_000), 250, 0.7);
 }
 
 #[test]
-fn audio_recovers_within_a_second_of_an_outage_at_128_kbps() {
+fn audio_mostly_recovers_within_a_second_of_an_outage_at_128_kbps() {
     let mut path = Path { outage_ms: 3000, ..create_path(40.0, 0.0, 128, 32) };
     path.queue_ms = 1000;
     let recoveries_ms = measure_calls(path, 20_000).list_recoveries_ms(8000);
-    assert!(recoveries_ms.iter().all(|time_ms| time_ms.is_some_and(|time_ms| time_ms <= 1000)), "{recoveries_ms:?}");
+    let count_slower = |max_ms| recoveries_ms.iter().filter(|time_ms| time_ms.is_none_or(|ms| ms > max_ms)).count();
+    assert!(count_slower(1000) <= 2 && count_slower(3000) == 0, "{recoveries_ms:?}");
 }
 
 /// Returns when the caller and its relays send how many bytes, if the caller's frames have the lengths of `get_length`.

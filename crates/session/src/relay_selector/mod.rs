@@ -18,7 +18,7 @@ mod verdict;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use blindrelay_proto::timeouts::{FAST_PING_DELAY, SLOW_PING_DELAY, TRIAL_DURATION};
+use blindrelay_proto::timeouts::{FAST_PING_DELAY, SLOW_PING_DELAY, STANDBY_PING_DELAY, TRIAL_DURATION};
 use blindrelay_proto::{Contact, Delegated, ExchangeKey, Incarnation, Instant, StreamHeader, StreamId};
 use blindrelay_transport::{Endpoint, Event, LinkId};
 
@@ -36,7 +36,7 @@ use crate::message::Refusal;
 /// The interval between checks while a link is suspect or on trial.
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// The silence before a ping on a link that carries nothing and is not about to.
-const IDLE_PING_DELAY: Duration = Duration::from_millis(1500);
+const IDLE_PING_DELAY: Duration = STANDBY_PING_DELAY;
 
 /// A change that the owner must act on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
