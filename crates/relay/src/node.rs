@@ -389,7 +389,7 @@ impl RelayNode {
             }
             (Some((_, PeerRole::Viewer | PeerRole::Source)), Some(Message::ResumptionRequest(targets))) => {
                 if let Some(grant) = self.endpoint.issue_resumption_grant(&self.peers[&link].grant.key, &targets) {
-                    self.endpoint.send(link, &Message::ResumptionGrant(grant));
+                    self.endpoint.send_deferred_message(link, Message::ResumptionGrant(grant).encode());
                 }
             }
             (

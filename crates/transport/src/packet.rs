@@ -1,5 +1,7 @@
 //! The layout of datagrams, and of the plaintext inside data packets.
 
+use std::time::Duration;
+
 use blindrelay_proto::{DecodeError, Instant, codec};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -24,6 +26,9 @@ pub const BASE_DATAGRAM_LENGTH: usize = 952;
 /// The longest datagram after that. It fits an MTU of 1,500 with IPv6 even inside a QUIC packet to a browser.
 pub const LONG_DATAGRAM_LENGTH: usize = 1420;
 pub const MAX_REQUEST_COUNT: usize = 64;
+/// Three bits count the steps of [`Preamble::send_interval`] above this base.
+const SEND_INTERVAL_BASE_MS: u32 = 160;
+const SEND_INTERVAL_STEP_MS: u32 = 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::FromRepr)]
 #[repr(u8)]
@@ -143,6 +148,8 @@ pub struct Preamble {
     pub is_combined: bool,
     /// The sender has found that the path of this call's link has little room beside audio.
     pub is_narrow: bool,
+    /// The time between the sender's batches. It arrives rounded down, as 180 to 300 ms or as zero.
+    pub send_interval: Duration,
 }
 
 impl Preamble {
@@ -159,6 +166,7 @@ impl Preamble {
             is_deferred: false,
             is_combined: false,
             is_narrow: false,
+            send_interval: Duration::ZERO,
         }
     }
 
@@ -170,7 +178,9 @@ impl Preamble {
             | u8::from(self.is_deferred) << 2
             | u8::from(self.is_paced) << 1
             | u8::from(self.is_overloaded);
-        [flags | (self.half as u8) << 3 | self.body_type as u8, more_flags]
+        let interval_ms = (self.send_interval.as_millis() as u32).saturating_sub(SEND_INTERVAL_BASE_MS);
+        let interval_code = (interval_ms / SEND_INTERVAL_STEP_MS).min(7) as u8;
+        [flags | (self.half as u8) << 3 | self.body_type as u8, interval_code << 5 | more_flags]
     }
 
     /// Splits `plaintext` into the preamble and the rest.
@@ -188,6 +198,10 @@ impl Preamble {
             is_deferred: more_flags & 0x04 != 0,
             is_combined: more_flags & 0x08 != 0,
             is_narrow: more_flags & 0x10 != 0,
+            send_interval: match u32::from(more_flags >> 5) {
+                0 => Duration::ZERO,
+                code => Duration::from_millis((SEND_INTERVAL_BASE_MS + code * SEND_INTERVAL_STEP_MS).into()),
+            },
         };
         Ok((preamble, remainder))
     }
@@ -346,4 +360,14 @@ pub struct RepairRequest {
     pub block: u16,
     /// How many symbols are missing; 0 if none has arrived.
     pub missing_count: u8,
+}
+
+#[test]
+fn send_interval_arrives_rounded_down_and_leaves_the_flags_alone() {
+    for (interval_ms, expected_ms) in [(0, 0), (179, 0), (180, 180), (259, 240), (300, 300), (5000, 300)] {
+        let send_interval = Duration::from_millis(interval_ms);
+        let encoding = Preamble { send_interval, ..Preamble::new(0, BodyType::MediaSymbol) }.encode();
+        assert_eq!(Preamble::decode(0, &encoding).unwrap().0.send_interval, Duration::from_millis(expected_ms));
+        assert_eq!([encoding[0], encoding[1] & 0x1f], [0, 0]);
+    }
 }

@@ -48,6 +48,8 @@ pub struct Broadcast {
     parents: RelaySelector,
     neighbors: BTreeMap<LinkId, Neighbor>,
     audience: Audience,
+    /// Those that were added since the last `advance`.
+    new_viewers: Vec<LinkId>,
     joins: JoinQueue,
     clock_batches: ClockBatches,
     content: Option<Content>,
@@ -82,6 +84,7 @@ impl Broadcast {
             parents,
             neighbors: BTreeMap::new(),
             audience: Audience::default(),
+            new_viewers: Vec::new(),
             joins: JoinQueue::default(),
             clock_batches: ClockBatches::default(),
             content: None,
@@ -168,8 +171,17 @@ impl Broadcast {
 
     pub fn add_viewer(&mut self, context: &mut Context<'_>, link: LinkId, viewer_id: Option<ViewerId>) {
         self.audience.add_viewer(context.endpoint, link, viewer_id);
-        if let Some(content) = &self.content {
-            context.endpoint.send(link, &content.create_announcement());
+        if self.content.is_some() {
+            self.new_viewers.push(link);
+        }
+    }
+
+    /// A viewer whose subscription came with its hello has the header, and would answer it with another subscription.
+    fn announce_to_new_viewers(&mut self, context: &mut Context<'_>) {
+        for link in self.new_viewers.drain(..) {
+            if let Some(content) = self.content.as_ref().filter(|content| !content.fanout.is_subscribed(link)) {
+                context.endpoint.send(link, &content.create_announcement());
+            }
         }
     }
 
@@ -428,6 +440,7 @@ impl Broadcast {
     /// Returns when it must run next.
     pub fn advance(&mut self, context: &mut Context<'_>) -> Option<Instant> {
         let now = context.now.instant;
+        self.announce_to_new_viewers(context);
         self.advance_parents(context);
         let is_needed =
             self.audience.len() > 0 || self.neighbors.values().any(|neighbor| neighbor.role != PeerRole::Parent);

@@ -32,7 +32,10 @@ fn further_links_of_a_ticket_get_no_further_resumption_tokens() {
     let targets = vec![network.hostile_identity.public().exchange.into()];
     let [first, second, other] = [first_link, second_link, network.connect_viewer()].map(|link| {
         network.send_message(link, &Message::ResumptionRequest(targets.clone()));
-        let Some(Message::ResumptionGrant(grant)) = network.find_messages(link).last() else { panic!("no grant") };
+        // A grant waits for a batch to carry it.
+        network.run_for(200);
+        let grant = network.find_messages(link).find(|message| matches!(message, Message::ResumptionGrant(_)));
+        let Some(Message::ResumptionGrant(grant)) = grant else { panic!("no grant") };
         grant.clone().into_tokens(&targets)[&targets[0]].create_proof(&[0; 32])
     });
     assert!(first == second && first != other);

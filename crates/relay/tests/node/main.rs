@@ -1,6 +1,7 @@
 //! One relay worker and its peers, on virtual time.
 
 mod hostile_relay;
+mod joins;
 mod keyframe_requests;
 mod limits;
 mod line;
@@ -140,12 +141,16 @@ impl Network {
         self.connect(stream, Admission::Relay(identity.public().signing), &identity)
     }
 
-    fn connect_viewer(&mut self) -> LinkId {
+    fn issue_ticket(&mut self) -> (Admission, Identity) {
         let identity = Identity::generate(&mut self.entropy);
         let (subscriber, serial) = (SubscriberId([1; 16]), Serial(1));
         let ticket = Ticket { channel: CHANNEL, subscriber, serial, expiry: EXPIRY, identity: *identity.public() };
-        let ticket = self.issue_signer(Role::Administrator).sign(ticket);
-        self.connect(CHANNEL, Admission::Ticket(ticket), &identity)
+        (Admission::Ticket(self.issue_signer(Role::Administrator).sign(ticket)), identity)
+    }
+
+    fn connect_viewer(&mut self) -> LinkId {
+        let (admission, identity) = self.issue_ticket();
+        self.connect(CHANNEL, admission, &identity)
     }
 
     /// Returns the link of a publisher that has announced its incarnation, and the incarnation's keys.

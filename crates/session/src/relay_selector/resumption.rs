@@ -10,7 +10,7 @@ use blindrelay_transport::{
 
 use super::RelaySelector;
 use super::candidates::Entry;
-use crate::message::{Message, MessageEndpoint};
+use crate::message::Message;
 
 /// The first request waits for the end of the join, which needs the link and brings the manifest.
 const REQUEST_DELAY: Duration = Duration::from_secs(1);
@@ -60,7 +60,7 @@ impl RelaySelector {
         targets.dedup();
         targets.truncate(MAX_RESUMPTION_TARGET_COUNT);
         (tokens.request, tokens.next_request) = (Some((link, targets.clone())), Some(now + REFRESH_INTERVAL));
-        endpoint.send(link, &Message::ResumptionRequest(targets));
+        endpoint.send_deferred_message(link, Message::ResumptionRequest(targets).encode());
     }
 
     /// Stores the tokens of `grant`, if it answers the request on `link`. Later initiations carry their proofs.

@@ -7,9 +7,9 @@ use std::time::Duration;
 use blindrelay_proto::Instant;
 use bytes::Bytes;
 
-use super::WINDOW_BLOCK_COUNT;
 use super::block::{Batch, BatchShape, Block, MAX_BATCH_MESSAGE_COUNT};
 use super::redundancy::get_symbol_count;
+use super::{ReceiveLimits, WINDOW_BLOCK_COUNT};
 use crate::packet::{BASE_DATAGRAM_LENGTH, RepairRequest, SymbolHeader};
 
 /// The accepted probability that the first answer to a repair request does not complete the block.
@@ -26,6 +26,8 @@ const LATE_REPAIR_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_FAILED_LONG_ANSWER_COUNT: u8 = 2;
 /// Queued messages are joined into batches of up to this length.
 const MAX_JOINED_LENGTH: usize = 36_000;
+/// The same for the first batch. With its length prefixes and padding, it fits the limit of an unauthorized link.
+const MAX_FIRST_JOINED_LENGTH: usize = ReceiveLimits::SMALL.max_batch_length / 2;
 /// No more messages are encoded while this much is unacknowledged, which the peer's buffers can hold.
 const MAX_OUTSTANDING_LENGTH: usize = 3_000_000;
 /// Added to the round trip before an unacknowledged block is probed. It covers the receiver's acknowledgement delay.
@@ -159,11 +161,22 @@ impl FlowSender {
     }
 
     /// Turns queued messages into blocks while the window has room and fewer than `max_due_length` bytes are due.
-    pub fn encode_messages(&mut self, loss: f64, failure_target: f64, may_repeat: bool, max_due_length: usize) {
+    /// The first message stands alone unless it `joins_first_messages`, which saves the peer datagrams.
+    pub fn encode_messages(
+        &mut self,
+        loss: f64,
+        failure_target: f64,
+        may_repeat: bool,
+        max_due_length: usize,
+        joins_first_messages: bool,
+    ) {
         let failure_target = if self.is_urgent { failure_target } else { 1.0 };
         while self.can_encode() && self.due_length < max_due_length {
-            // The first message stands alone, so that it fits the receiver's limit for unauthorized links.
-            let max_length = if std::mem::replace(&mut self.has_sent, true) { MAX_JOINED_LENGTH } else { 0 };
+            let max_length = match std::mem::replace(&mut self.has_sent, true) {
+                true => MAX_JOINED_LENGTH,
+                false if joins_first_messages => MAX_FIRST_JOINED_LENGTH,
+                false => 0,
+            };
             let mut length = 0;
             let is_within_limit = |message: &&Bytes| {
                 length += message.len() + 1;

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use blindrelay_proto::Instant;
 use blindrelay_proto::node::MAX_DATAGRAM_LENGTH;
+use blindrelay_proto::timeouts::MAX_SEND_INTERVAL;
 
-use super::Link;
+use super::{LONG_RTT, Link};
 use crate::congestion::TIMER_TICK_S;
 use crate::flow::Flow;
 use crate::packet::BASE_DATAGRAM_LENGTH;
@@ -17,6 +18,8 @@ const GUARANTEED_SHARES: [f32; Flow::ALL.len()] = [0.0, 0.0, 0.5, 0.15];
 /// The accepted probability that the first burst of a reliable block does not decode, by `Flow`.
 const FAILURE_TARGETS: [f64; Flow::ALL.len()] = [0.0, 0.01, 0.01, 0.2];
 const NARROW_FAILURE_TARGET: f64 = 0.15;
+/// That of the control flow while the link saves sends. Another symbol in a send costs a twentieth of another send.
+const SINGLE_SEND_FAILURE_TARGET: f64 = 0.001;
 /// The control flow does not wait for a full bucket, and may overdraw an empty one by this much.
 const CONTROL_OVERDRAFT_LENGTH: f64 = 4.0 * BASE_DATAGRAM_LENGTH as f64;
 /// A deferred message goes out by itself if no media batch takes it along within this time after the send interval.
@@ -120,12 +123,13 @@ impl Link {
         let loss = self.get_repair_loss();
         let failure_target = match self.is_setup_flow(flow) {
             _ if self.is_narrow_call() => NARROW_FAILURE_TARGET,
+            _ if flow == Flow::Control && self.saves_sends() => SINGLE_SEND_FAILURE_TARGET,
             true => FAILURE_TARGETS[flow as usize],
             false => self.relax_failure_target(FAILURE_TARGETS[flow as usize]),
         };
         let sender = &mut self.senders[flow as usize];
         if flow != Flow::Media {
-            sender.encode_messages(loss, failure_target, may_repeat, max_length);
+            sender.encode_messages(loss, failure_target, may_repeat, max_length, self.config.is_batched);
         }
         let (count, length) = sender.measure_symbols(max_length);
         burst.symbol_counts[flow as usize] = count;
@@ -161,8 +165,18 @@ impl Link {
         self.senders[flow as usize].get_probe_time(rtt, self.may_repeat(flow), pacing_rate)
     }
 
+    /// Returns whether the thread is so busy, and a round trip so short, that the link waits for an acknowledgement
+    /// instead of repeating messages and acknowledgements.
+    pub(super) fn saves_sends(&self) -> bool {
+        self.config.is_batched
+            && self.media.get_interval() >= MAX_SEND_INTERVAL
+            && self.controller.rtt() < LONG_RTT
+            && !self.is_overloaded()
+    }
+
     fn may_repeat(&self, flow: Flow) -> bool {
         matches!(flow, Flow::Control | Flow::Media)
+            && !self.saves_sends()
             && self.controller.policy().repair_loss > MIN_REPEAT_LOSS
             && !self.is_overloaded()
             && !self.is_narrow_call()

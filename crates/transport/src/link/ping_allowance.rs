@@ -20,9 +20,9 @@ pub struct PingAllowance {
 }
 
 impl PingAllowance {
-    /// Records the arrival of a media packet.
-    pub fn record_media(&mut self, now: Instant) {
-        let gap = self.last_media.replace(now).map_or(Duration::ZERO, |last_media| now - last_media);
+    /// Records the arrival of a media packet that states this `send_interval`.
+    pub fn record_media(&mut self, now: Instant, send_interval: Duration) {
+        let gap = self.last_media.replace(now).map_or(Duration::ZERO, |last_media| now - last_media).max(send_interval);
         if now >= self.expiry {
             self.allowance = Duration::ZERO;
         }
@@ -43,7 +43,14 @@ impl PingAllowance {
 fn allowance_follows_long_gaps_only() {
     for (gap_ms, expected_ms) in [(100, 0), (200, 80), (250, 180), (300, 280), (2000, 420)] {
         let mut allowance = PingAllowance::default();
-        (1..5).for_each(|index| allowance.record_media(Instant::from_micros(index * gap_ms * 1000)));
+        (1..5).for_each(|index| allowance.record_media(Instant::from_micros(index * gap_ms * 1000), Duration::ZERO));
         assert_eq!(allowance.get_duration(), Duration::from_millis(expected_ms), "gap_ms = {gap_ms}");
     }
+}
+
+#[test]
+fn stated_interval_counts_before_the_first_gap() {
+    let mut allowance = PingAllowance::default();
+    allowance.record_media(Instant::from_micros(1), Duration::from_millis(300));
+    assert_eq!(allowance.get_duration(), Duration::from_millis(280));
 }

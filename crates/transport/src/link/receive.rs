@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use blindrelay_proto::timeouts::{MAX_ROUND_TRIP, REPORT_INTERVAL};
+use blindrelay_proto::timeouts::{BUNDLE_INTERVAL, MAX_ROUND_TRIP, REPORT_INTERVAL};
 use blindrelay_proto::{Counters, Entropy, Instant, codec};
 use bytes::Bytes;
 
@@ -165,13 +165,18 @@ impl Link {
         if flow == Flow::Media {
             self.media.has_started = true;
             if self.config.is_batched {
-                self.ping_allowance.record_media(now);
+                self.ping_allowance.record_media(now, preamble.send_interval);
             }
             self.schedule_report(now, REPORT_INTERVAL);
             self.skip_media_before(header.block.wrapping_sub(WINDOW_BLOCK_COUNT as u16 - 1), counters, deliver);
         }
+        // A repeat that left before the acknowledgement could arrive does not show its loss. The next batch answers it.
+        let has_crossed_acknowledgement = self.receivers[flow as usize].get_offset(header.block).is_none()
+            && now < self.last_feedback + self.controller.rtt();
         if preamble.is_deferred {
             self.schedule_report(now, REPORT_INTERVAL);
+        } else if has_crossed_acknowledgement && self.saves_sends() {
+            self.schedule_feedback(now + self.media.get_interval() + BUNDLE_INTERVAL);
         } else if flow != Flow::Media || header.block == 0 {
             // A joiner's feed waits for the acknowledgement of its first batch.
             self.schedule_feedback(now + ACKNOWLEDGEMENT_DELAY + self.get_added_acknowledgement_delay());

@@ -9,6 +9,7 @@ use crate::{Batch, MediaDemand};
 
 const ADDRESS: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 1);
 const START: Instant = Instant::from_micros(60_000_000);
+const VIEWER_CONFIG: LinkConfig = LinkConfig { is_batched: true, ..LinkConfig::DEFAULT };
 
 fn create_link(is_initiator: bool) -> Link {
     let [sending, receiving] = [is_initiator, !is_initiator].map(|side| [u8::from(side); 32].into());
@@ -98,6 +99,51 @@ fn message_of_another_flow_does_not_overtake_a_lost_hello() {
         push_message(&mut client, flow, "join");
         let exchange = |time_ms| receive_datagrams(&mut server, time_ms, take_datagrams(&mut client, time_ms));
         assert_eq!((1..500).flat_map(exchange).collect::<Vec<_>>(), ["hello", "join"]);
+    }
+}
+
+#[test]
+fn first_messages_of_a_viewer_share_a_batch_only_within_the_limit_of_an_unauthorized_link() {
+    for (length, expected_block_count) in [(400, 1), (3000, 2)] {
+        let mut client = Link { config: &VIEWER_CONFIG, ..create_link(true) };
+        let messages = [1, 2].map(|byte| Bytes::from(vec![byte; length]));
+        for message in messages.clone() {
+            client.push_message(START, Flow::Control, message, Urgency::Immediate).unwrap();
+        }
+        let datagrams = (0..30).flat_map(|time_ms| take_datagrams(&mut client, time_ms));
+        assert_eq!(receive_datagrams(&mut create_link(false), 50, datagrams), messages);
+        assert_eq!(client.senders[Flow::Control as usize].get_block_count(), expected_block_count);
+    }
+}
+
+/// Returns a relay's link to a viewer with a round trip of `rtt_ms`, at a send interval of `interval_s`.
+fn create_viewer_link(interval_s: f64, rtt_ms: u64) -> Link {
+    let mut link = Link { config: &VIEWER_CONFIG, ..create_link(false) };
+    link.controller.set_initial_rtt(Duration::from_millis(rtt_ms));
+    link.update_media(START, &MediaDemand::default(), interval_s);
+    link
+}
+
+#[test]
+fn only_a_busy_relay_with_a_short_round_trip_sends_a_reply_once() {
+    for (interval_s, rtt_ms, expected_send_count) in [(0.05, 100, 3), (0.3, 100, 1), (0.3, 200, 3)] {
+        let mut server = create_viewer_link(interval_s, rtt_ms);
+        push_message(&mut server, Flow::Control, "reply");
+        let send_count = (0..100).filter(|time_ms| !take_datagrams(&mut server, *time_ms).is_empty()).count();
+        assert_eq!(send_count, expected_send_count, "interval_s = {interval_s}, rtt_ms = {rtt_ms}");
+    }
+}
+
+#[test]
+fn busy_relay_acknowledges_a_repeat_at_once_only_after_a_round_trip() {
+    for (repeat_time_ms, is_acknowledged) in [(140, false), (250, true)] {
+        let (mut client, mut server) = (create_link(true), create_viewer_link(0.2, 100));
+        push_message(&mut client, Flow::Control, "hello");
+        let mut copies = take_datagrams(&mut client, 0).into_iter();
+        receive_datagrams(&mut server, 100, copies.next());
+        assert_eq!(take_datagrams(&mut server, 110).len(), 1);
+        receive_datagrams(&mut server, repeat_time_ms, [copies.next().unwrap()]);
+        assert_eq!(take_datagrams(&mut server, repeat_time_ms + 10).len(), usize::from(is_acknowledged));
     }
 }
 

@@ -55,6 +55,7 @@ struct PacketWriter<'a> {
     is_narrow: bool,
     is_combined: bool,
     has_urgent_control: bool,
+    send_interval: Duration,
 }
 
 impl PacketWriter<'_> {
@@ -101,6 +102,7 @@ impl PacketWriter<'_> {
             is_paced: self.is_paced,
             ends_block,
             is_combined: self.is_combined,
+            send_interval: self.send_interval,
             is_deferred: body_type == BodyType::ControlSymbol && !self.has_urgent_control,
             half: BurstHalf::from_index(self.burst_index, self.burst_count),
             ..Preamble::new(self.timestamp, body_type)
@@ -141,7 +143,7 @@ impl Link {
         let is_feedback_due = is_ping_due
             || self.get_feedback_time() <= now + self.get_feedback_lead(is_sending)
             || (is_sending && self.controller.is_audio_call(self.config) && self.receiving_flows.contains(Flow::Media))
-            || (has_control && self.feedback_deadline != Instant::MAX)
+            || (self.feedback_deadline != Instant::MAX && (has_control || (is_sending && self.saves_sends())))
             || (is_sending && now >= self.last_feedback + FEEDBACK_REFRESH_INTERVAL);
         let has_ended = self.get_end_time() <= now || self.sealer.is_exhausted();
         let mut signals = [None; CLOSE_COPY_COUNT];
@@ -210,6 +212,7 @@ impl Link {
             last_body_length: 0,
             requests_report,
             is_paced: burst.is_limited,
+            send_interval: self.media.get_interval(),
         };
         // A full queue drops the end of a burst, so urgent control goes first. A deferred message goes last, where its
         // short packet can end the segmented send of a batch.
