@@ -109,6 +109,8 @@ fn duplicate_first_messages_run_one_job_and_get_the_same_reply() {
     assert_eq!(sender.poll_reply(now, |_| Clearance::Pending), None);
     let (route, reply) = sender.poll_reply(now, |_| Clearance::Exclusive).unwrap();
     assert_eq!(route, Route(vec![2]));
+    // The second copy may have waited at a relay that the viewer has left.
+    assert_eq!(sender.distributor.poll_signal(), Some((Route(vec![1]), reply.clone())));
     sender.distributor.handle_signal(now, Route(vec![3]), &hello);
     assert_eq!(sender.distributor.poll_signal(), Some((Route(vec![3]), reply)));
     assert!(sender.distributor.poll_job(&broadcast.organization.trust).is_none());

@@ -43,8 +43,8 @@ impl Distributor {
         }
         let id = truncate(&hash_parts("blindrelay hello", &[hello]));
         match self.hellos.get_state(&id) {
-            Some(HelloState::Running(reply_route)) => {
-                *reply_route = route;
+            Some(HelloState::Running(routes)) => {
+                routes.insert_route(route);
                 Err(SignalError::Duplicate)
             }
             Some(HelloState::Answered { leaf, reply })
@@ -131,10 +131,15 @@ impl Distributor {
                 continue;
             }
             let (hello_id, handshake) = self.finished_handshakes.pop_front()?;
-            let Some(route) = self.hellos.finish_running(&hello_id) else { continue };
+            let Some(routes) = self.hellos.finish_running(&hello_id) else { continue };
             let handshake = FinishedHandshake { ticket, ..*handshake };
-            if let Some(reply) = self.answer_handshake(now.instant, hello_id, &route, handshake, &mut grant_keys) {
-                return Some((route, reply));
+            if let Some(reply) =
+                self.answer_handshake(now.instant, hello_id, &routes.newest, handshake, &mut grant_keys)
+            {
+                if let Some(route) = routes.previous {
+                    self.output.push_encoded_signal(route, reply.clone());
+                }
+                return Some((routes.newest, reply));
             }
         }
         None

@@ -18,11 +18,28 @@ const JOB_TIMEOUT: Duration = Duration::from_secs(30);
 /// A reply is remembered, and its session may stay unconfirmed, for this long.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// The routes of a hello's last two copies. The copy from a relay that the viewer has left can arrive last.
+#[derive(Default)]
+pub struct ReplyRoutes {
+    pub newest: Route,
+    pub previous: Option<Route>,
+}
+
+impl ReplyRoutes {
+    pub fn insert_route(&mut self, route: Route) {
+        if route != self.newest {
+            self.previous = Some(std::mem::replace(&mut self.newest, route));
+        }
+    }
+}
+
 pub enum HelloState {
-    /// The reply will take the route of the newest copy.
-    Running(Route),
+    Running(ReplyRoutes),
     /// The reply is dropped when the session is confirmed.
-    Answered { leaf: u32, reply: Option<Bytes> },
+    Answered {
+        leaf: u32,
+        reply: Option<Bytes>,
+    },
 }
 
 #[derive(Default)]
@@ -53,7 +70,7 @@ impl HelloTable {
         if self.get_running_count().max(self.queue.len()) >= MAX_RUNNING_COUNT {
             return Err(SignalError::OverLimit);
         }
-        self.insert(now.instant + JOB_TIMEOUT, id, HelloState::Running(route));
+        self.insert(now.instant + JOB_TIMEOUT, id, HelloState::Running(ReplyRoutes { newest: route, previous: None }));
         self.queue.push_back((id, message.to_vec(), now.wall));
         Ok(())
     }
@@ -63,12 +80,12 @@ impl HelloTable {
         std::iter::from_fn(|| self.queue.pop_front()).find(|(id, ..)| self.states.contains_key(id))
     }
 
-    /// Ends the running handshake `id` and returns the route for its reply.
-    pub fn finish_running(&mut self, id: &HelloId) -> Option<Route> {
-        let HelloState::Running(route) = self.get_state(id)? else { return None };
-        let route = std::mem::take(route);
+    /// Ends the running handshake `id` and returns the routes for its reply.
+    pub fn finish_running(&mut self, id: &HelloId) -> Option<ReplyRoutes> {
+        let HelloState::Running(routes) = self.get_state(id)? else { return None };
+        let routes = std::mem::take(routes);
         self.remove(id);
-        Some(route)
+        Some(routes)
     }
 
     pub fn insert_answered(&mut self, now: Instant, id: HelloId, leaf: u32, reply: Bytes) {
