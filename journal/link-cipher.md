@@ -42,7 +42,7 @@ datagram at a time, with four blocks in each vector. A link writes up to eight p
 | Failed or rejected | Why |
 | --- | --- |
 | One nonce for a burst, with the counter as associated data | It would derive the keys once, and RFC 8452 tolerates it. But P2 says that no key and nonce are used twice |
-| `zip`, `map` and `copy_from_slice` in the kernel | The compiler does not inline them into a function with other target features: 362 ns instead of 168 |
+| `zip`, `map` and `copy_from_slice` in the kernel | In a build without link-time optimization they remain calls: 362 ns instead of 168 |
 
 ## Tests
 

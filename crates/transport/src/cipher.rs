@@ -29,12 +29,12 @@ pub struct DirectionSecret {
 
 impl DirectionSecret {
     /// Returns the key, and the offset that hides the sender's clock in the headers' timestamps.
-    fn derive_key(&self) -> (Box<AesGcmSivKey>, u16) {
+    fn derive_key(&self) -> (AesGcmSivKey, u16) {
         let material = derive_secret::<18>(&*self.secret, "blindrelay link key");
         let key = match self.cipher {
             LinkCipher::AesGcmSiv => AesGcmSivKey::new(&material[..16]),
         };
-        (Box::new(key), u16::from_be_bytes([material[16], material[17]]))
+        (key, u16::from_be_bytes([material[16], material[17]]))
     }
 }
 
@@ -61,7 +61,7 @@ impl LinkSecrets {
 
 /// The sending key. It owns its counter and cannot be copied (I2).
 pub struct PacketSealer {
-    key: Box<AesGcmSivKey>,
+    key: AesGcmSivKey,
     timestamp_offset: u16,
     prefix: [u8; PREFIX_LENGTH],
     next_counter: u32,
@@ -145,7 +145,7 @@ impl Drop for SealingWriter<'_> {
 
 /// The receiving key and the counters that it has accepted.
 pub struct PacketOpener {
-    key: Box<AesGcmSivKey>,
+    key: AesGcmSivKey,
     timestamp_offset: u16,
     highest_counter: u32,
     /// A ring of bits, indexed by counter.

@@ -3,8 +3,8 @@
 //! Each message has its own keys, whose derivation is a long dependency chain. So that runs with one message in each lane,
 //! while the two passes over a message run with one block in each lane. No branch or address depends on a secret.
 //!
-//! Every function is inlined into a caller that enables the instructions. The compiler does not inline closures and most
-//! iterator adapters there, so the loops use indexes.
+//! Every function is inlined into a caller that enables the instructions. Without link-time optimization, closures and
+//! iterator adapters would remain calls there, so the loops use indexes.
 
 #![allow(clippy::needless_range_loop)]
 
@@ -12,7 +12,7 @@ use zeroize::Zeroize;
 
 use crate::{Nonce, Tag, Unauthentic, split_packet};
 
-pub const BLOCK_LENGTH: usize = 16;
+const BLOCK_LENGTH: usize = 16;
 const ROUND_KEY_COUNT: usize = 11;
 const ROUND_CONSTANTS: [u128; ROUND_KEY_COUNT - 1] = [1, 2, 4, 8, 16, 32, 64, 128, 0x1b, 0x36];
 const MAX_LANE_COUNT: usize = 4;

@@ -6,7 +6,7 @@ use std::arch::x86_64::*;
 
 use zeroize::Zeroizing;
 
-use super::vectorized::{self, BLOCK_LENGTH, Block, RoundKeys, Simd};
+use super::vectorized::{self, Block, RoundKeys, Simd};
 use crate::{Nonce, Tag, Unauthentic};
 
 /// Exists only on a CPU with AVX2, VAES and VPCLMULQDQ.
@@ -188,7 +188,7 @@ impl Simd for Avx512 {
     }
 }
 
-// SAFETY of each block: as above. There are no byte masks, so a short slice is copied.
+// SAFETY of each block: as above. Masks select 32-bit words, so a short slice's last bytes are moved one by one.
 impl Simd for Avx2 {
     type Vector = __m256i;
     const LANE_COUNT: usize = 2;
@@ -205,20 +205,35 @@ impl Simd for Avx2 {
 
     #[inline(always)]
     fn load(self, bytes: &[u8]) -> __m256i {
-        let mut padded = [0; 2 * BLOCK_LENGTH];
-        match bytes.first_chunk() {
-            Some(chunk) => padded = *chunk,
-            None => padded[..bytes.len()].copy_from_slice(bytes),
+        if bytes.len() >= Self::LENGTH {
+            return unsafe { _mm256_loadu_si256(bytes.as_ptr().cast()) };
         }
-        unsafe { _mm256_loadu_si256(padded.as_ptr().cast()) }
+        let (mut last_word, mut index) = (0, bytes.len());
+        while !index.is_multiple_of(4) {
+            index -= 1;
+            last_word = last_word << 8 | i32::from(bytes[index]);
+        }
+        unsafe {
+            let (count, indexes) = (_mm256_set1_epi32(index as i32 / 4), _mm256_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7));
+            let words = _mm256_maskload_epi32(bytes.as_ptr().cast(), _mm256_cmpgt_epi32(count, indexes));
+            self.or(words, _mm256_and_si256(_mm256_set1_epi32(last_word), _mm256_cmpeq_epi32(count, indexes)))
+        }
     }
 
     #[inline(always)]
     fn store(self, bytes: &mut [u8], vector: __m256i) {
-        let source = unsafe { std::mem::transmute::<__m256i, [u8; 2 * BLOCK_LENGTH]>(vector) };
-        match bytes.first_chunk_mut() {
-            Some(chunk) => *chunk = source,
-            None => bytes.copy_from_slice(&source[..bytes.len()]),
+        if bytes.len() >= Self::LENGTH {
+            return unsafe { _mm256_storeu_si256(bytes.as_mut_ptr().cast(), vector) };
+        }
+        let mut index = bytes.len() / 4 * 4;
+        let mut last_word = unsafe {
+            let (count, indexes) = (_mm256_set1_epi32(index as i32 / 4), _mm256_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7));
+            _mm256_maskstore_epi32(bytes.as_mut_ptr().cast(), _mm256_cmpgt_epi32(count, indexes), vector);
+            _mm256_cvtsi256_si32(_mm256_permutevar8x32_epi32(vector, count))
+        };
+        while index < bytes.len() {
+            bytes[index] = last_word as u8;
+            (last_word, index) = (last_word >> 8, index + 1);
         }
     }
 
