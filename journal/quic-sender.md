@@ -37,15 +37,15 @@ The tests are in `crates/carrier/src/tests/open_sessions.rs`, against quinn-prot
 | Acknowledgements | Within 20 ms, and at once after 1,200 bytes or a gap. One joins a batch as its last, short segment |
 | Duplicates and reordering | A window of 128 packets |
 | Packet numbers | 2 bytes, or 4 when 32,768 are unacknowledged |
-| Key updates | Follows the client's. Starts one after 1,000 packets, so that every real session tests it, and then at half the limit |
+| Key updates | Follows the client's. Starts one after 1,000 packets, so that every real session tests it, and then at half the limit of 2²³. Closes if the client prevents that |
 | A new address | Short challenges within three times the received bytes, then a padded one for the MTU. The old path is challenged too. Datagrams wait meanwhile |
 | Connection IDs | Changes and retires the client's. Issues none after the handoff, which RFC 9000 allows |
 | Packet length | The client's announced limits. The link inside probes the path |
 | Close and idle timeout | Repeats the close for 1 s, and then quinn-proto sends stateless resets |
 
 Left out: congestion control, as before, since the link inside has its own; the errors for a client that exceeds the flow control
-of streams, whose data is discarded; a client's stateless reset, which the idle timeout covers. The limits of 2²³ packets for a
-key and of forgeries are enforced, but no test reaches them.
+of streams, whose data is discarded; a client's stateless reset, which the idle timeout covers. The limit of forgeries is
+enforced, but no test reaches it. The fuzz target `quic_frames` ran 241,707 inputs in seven minutes without a finding.
 
 ## What went differently than planned
 

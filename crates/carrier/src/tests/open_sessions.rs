@@ -56,6 +56,20 @@ fn server_updates_its_key_after_1000_packets() {
 }
 
 #[test]
+fn key_that_the_client_never_confirms_stops_before_its_limit() {
+    const AES_GCM_PACKET_LIMIT: usize = 1 << 23;
+    let mut network = Network::<Client>::establish(0);
+    let mut packet_count = 0;
+    while network.table.get_counters().get("quic_protocol_error") == 0 {
+        network.send_to_client(&[7; 64], 1);
+        packet_count += std::mem::take(&mut network.server_outbox).iter().map(|it| it.datagrams().len()).sum::<usize>();
+        // The first update follows 1,000 packets.
+        assert!(packet_count < 1000 + AES_GCM_PACKET_LIMIT);
+    }
+    assert!(packet_count > AES_GCM_PACKET_LIMIT / 2);
+}
+
+#[test]
 fn handoff_continues_any_key_generation_and_packet_number() {
     for seed in 0..60 {
         let mut network = Network::<QuinnClient>::new(seed, 20);

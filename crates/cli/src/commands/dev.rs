@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
+use blindrelay_carrier::listener::ListenerGroup;
 use blindrelay_client::admin::{IssueKind, Subscriber};
 use blindrelay_client::store::{CredentialFile, Record};
 use blindrelay_gateway::{Gateway, GatewayConfig, Limits};
@@ -74,22 +75,26 @@ pub async fn run_dev_cluster(context: &Context, options: DevOptions) -> Result<(
     let bind_address = SocketAddr::from((Ipv4Addr::LOCALHOST, 0));
     let mut hosts = Hosts::default();
     let mut relays = Vec::new();
-    let mut gateways = Vec::new();
     for _ in 0..options.relays {
         let identity = Identity::generate(&mut entropy);
         let keys = *identity.public();
         let (trust, max_viewer_count) = (Trust::new(organization), DEFAULT_VIEWERS_PER_THREAD);
         let config =
             ServerConfig { identity, trust, bind_address, worker_count: 1, max_viewer_count, max_egress_rate: None };
-        let relay = Server::start(config)?;
+        // On loopback a browser needs no certificate.
+        let listeners = ListenerGroup::bind(bind_address, 1, None, Limits::DEFAULT)?;
+        let alternatives = vec![create_endpoint(listeners.local_address())];
+        let relay = Server::start_with(config, Some(listeners), |relay, _| relay)?;
         let contact = Contact { address: relay.local_address(), key: keys.exchange };
-        let alternatives = vec![start_gateway(contact.address, &mut gateways)?];
         hosts.relays.push(RelayEntry { alternatives, ..RelayEntry::new(contact, keys.signing, String::new()) });
         relays.push(relay);
     }
     let (identity, socket) = (Identity::generate(&mut entropy), Socket::bind(bind_address)?);
     let contact = Contact { address: socket.local_address(), key: identity.public().exchange };
-    let alternatives = vec![start_gateway(contact.address, &mut gateways)?];
+    let (node_address, limits) = (contact.address, Limits::DEFAULT);
+    let gateway =
+        Gateway::start(GatewayConfig { bind_address, node_address, certificate: None, limits, thread_count: 1 })?;
+    let alternatives = vec![create_endpoint(gateway.local_address())];
     hosts.roster.push(RosterEntry { alternatives, ..RosterEntry::new(contact, identity.public().signing) });
 
     let mut authority = open_authority(context)?;
@@ -123,14 +128,9 @@ pub async fn run_dev_cluster(context: &Context, options: DevOptions) -> Result<(
     distributors.into_iter().try_for_each(DistributorService::stop).and(roster.stop())
 }
 
-/// Adds a gateway for `node_address` to `gateways`, and returns its endpoint. On loopback it needs no certificate.
-fn start_gateway(node_address: SocketAddr, gateways: &mut Vec<Gateway>) -> Result<NodeEndpoint> {
-    let bind_address = (Ipv4Addr::LOCALHOST, 0).into();
-    let config =
-        GatewayConfig { bind_address, node_address, certificate: None, limits: Limits::DEFAULT, thread_count: 1 };
-    let gateway = gateways.push_mut(Gateway::start(config)?);
-    let url = format!("ws://{}/", gateway.local_address());
-    Ok(NodeEndpoint::Gateway(blindrelay_proto::Gateway { url, certificate_hash: None }))
+/// Returns the endpoint of a WebSocket without TLS at `address`.
+fn create_endpoint(address: SocketAddr) -> NodeEndpoint {
+    NodeEndpoint::Gateway(blindrelay_proto::Gateway { url: format!("ws://{address}/"), certificate_hash: None })
 }
 
 /// The nodes share the operator's manifest file, so a push is confirmed with whatever that file holds.
