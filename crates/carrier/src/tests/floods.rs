@@ -68,16 +68,19 @@ fn flood_from_one_address_is_dropped_before_decryption_while_others_connect_and_
     let mut send_flood = |network: &mut Network, packet_count| {
         for _ in 0..packet_count {
             packet[6..14].copy_from_slice(&network.entropy.generate_array::<8>());
-            network.inject_packet(([203, 0, 113, 1], 1).into(), &packet);
+            // The flood arrives just before each packet of the client.
+            network.uplink.push_front((network.now, ([203, 0, 113, 1], 1).into(), packet.clone()));
             let garbage = network.entropy.generate_array::<64>();
             network.inject_packet(([203, 0, 113, 1], 1).into(), &garbage[..1 + usize::from(garbage[1] % 64)]);
         }
     };
     send_flood(&mut network, 20_000);
-    while network.client.state() == ClientState::Connecting {
+    // The client waits for up to 256 ms behind the handshakes that the first burst has queued.
+    for _ in 0..60 {
         send_flood(&mut network, 500);
         network.run_for(Duration::from_millis(10));
     }
+    assert_eq!(network.client.state(), ClientState::Open);
     assert!(network.table.get_counters().get("quic_handshake_rate_exceeded") > 25_000);
     network.client.send_datagram(network.now, b"hello", &mut network.outbox);
     network.run_for(2 * ONE_WAY_DELAY);
