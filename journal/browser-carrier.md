@@ -26,8 +26,7 @@ These handshakes had 20% loss each way and an 80 ms round trip. Chromium's are f
 | Emulator, previous server | 5,000 | 540 | 1,565 | 22.4% | 3.0% | 1.1% |
 | Emulator, a ping every 100 ms until the first datagram | 5,000 | 500 | 1,157 | 15.4% | 0.56% | 0.28% |
 | **Emulator, pings and two copies of each packet** | 5,000 | 320 | 820 | 5.6% | 0.14% | 0.06% |
-
-Chromium was not measured against the last two servers.
+| **Chromium, that server** | 1,509 | 344 | 722 | 4.2% | 0.27% | At most 0.27% |
 
 Packet traces of Chromium showed a deadlock. A probe of quinn-proto repeats control frames and no stream data, so it may
 hold only a connection ID. Chromium does not acknowledge a repeated one. Lost settings were then never declared lost.
@@ -65,7 +64,33 @@ WebKit leaves HTTP/3 to Apple's closed Network framework, so its source does not
 settings of drafts 2 and 7. Some projects report that Safari needs `0x14e9cd29` of draft 13. Others, with traces from devices, found that draft 7's
 `0xc671706a` suffices, and that later settings beside it make Safari cancel. So the settings stay. No Safari was tested.
 
+WebKitGTK 2.50 has no WebTransport, so it cannot settle that. It played over WebSocket, also through the death of its relay, and
+showed another fault: once the sound was on, the picture stopped. I first blamed the missing audio device. But `getOutputTimestamp`
+there states a `performanceTime` that runs at twice the speed, so the audible time stood still. The player now ignores a time in the future.
+
+## Inside the relay
+
+`WorkerTunnels` runs both carriers in a worker's event loop, so the send interval and admission see their cost. The QUIC socket
+is polled directly, and only TCP sockets are in an epoll set, because a registration costs a callback for each packet.
+
+Anybody can ask for a TLS handshake, and a worker that counted a flood of them as load would withhold video. So handshakes wait in a
+queue, and start at a rate that falls from 1,500 to 50 a second as the worker's utilization nears 94%. Packets with a long header
+have a rate limit before any key is derived, with a share for each address once half its burst is used.
+
 ## Capacity
 
-No capacity search has run yet. Single runs of `capacity-browser`, with relay and gateway on one CPU of a machine whose load
-average was over 70, missed their bounds at 300 and 500 viewers. They used 0.92 and 0.95 cores, and the generators 1.0 and 1.2.
+One relay thread on an AMD EPYC guest without AVX-512, with two to four benchmarks at once on disjoint CPUs. Each row is one
+search, and gives the most viewers that passed and the fewest that failed.
+
+| Design | `capacity-browser` | `capacity-browser-clean` |
+| --- | --- | --- |
+| Relay and gateway on one CPU (36551cb) | 350 / 425 | 500 / 650 |
+| quinn-proto in the worker, long datagrams, vectorized link cipher | 900 / 1,000 | Not run |
+| **The same with the [dedicated sender](quic-sender.md)** | **1,700** / 1,750 | **2,250** / 2,450 |
+| Native viewers of 418123f, in `capacity-lossy` | 2,850 passed once and failed once | Not run |
+
+That is 4.9 and 4.5 times the gateway's, but only 0.6 times the native figure, where the target was 0.85. The prototypes promised more on
+a host with AVX-512, which was too busy to measure. The gains of long datagrams and of the cipher were not measured by themselves.
+
+The generator costs 1.2 ms for a lossy viewer-second at these loads, against 2.5 ms behind the gateway, and 0.7 ms for a native viewer.
+Its code is the same: it receives fewer packets in longer batches. A profile of it had no symbol above 5%.
