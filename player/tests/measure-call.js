@@ -52,8 +52,13 @@ function installProbes() {
     };
   };
   observeMethod(AudioEncoder, "encode", (audio) => report("captured", audio.timestamp / 1000));
-  observeMethod(AudioDecoder, "decode", (chunk) => chunk.byteLength > 1 && report("arrived", chunk.timestamp / 1000));
+  observeMethod(
+    AudioDecoder,
+    "decode",
+    (chunk) => chunk.byteLength > 1 && report("arrived", chunk.timestamp / 1000, chunk.byteLength),
+  );
   observeMethod(VideoDecoder, "decode", (chunk) => report("picture", 0, chunk.byteLength));
+  observeMethod(VideoDecoder, "decode", (chunk) => chunk.type === "key" && report("keyframe", 0, chunk.byteLength));
   if (globalThis.document) {
     observeMethod(CanvasRenderingContext2D, "drawImage", () => report("shown"));
     /** @type {unknown[]} */
@@ -177,10 +182,12 @@ try {
       (playout.concealedMs - startPlayout.concealedMs) / (playout.playedMs - startPlayout.playedMs),
     ),
     playoutDelayMs: [0.5, 0.95].map((share) => getQuantile(playoutDelays, share)),
+    audioPacketLengths: [...new Set(arrivals.map(([, , , length]) => length))],
     maxAudioGapMs: Math.max(...listIntervals([start, ...arrivals.map(([, time]) => time)])),
     ...(options.video && {
       estimateKbps: Math.round((await source.getCallStatistics()).bitsPerSecond / 1000),
       videoKbps: getKbps(sum(selectRecords(received, "picture").map(([, , , length]) => length))),
+      keyframeLengths: selectRecords(received, "keyframe").map(([, , , length]) => length),
       picturesPerSecond: Math.round(1000 / meanInterval),
       frozenPercent: pictureIntervals.length > 1 ? formatPercent(sum(freezes) / (end - start)) : 100,
     }),

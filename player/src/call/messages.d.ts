@@ -34,5 +34,6 @@ export type PartyEvent =
   | { type: "busyCaller"; invite: string }
   | { type: "keyframeRequest" }
   | { type: "bitrate"; bitsPerSecond: number }
+  | { type: "audioBitrate"; bitsPerSecond: number }
   | { type: "pictureRequest" }
   | { type: "videoFailure" };

@@ -138,6 +138,9 @@ export class PartyHost {
       case "bitrate":
         this.#uplink?.setBitrate(event.bitsPerSecond);
         return true;
+      case "audioBitrate":
+        this.#uplink?.setAudioBitrate(event.bitsPerSecond);
+        return false;
       case "incoming":
         event.callIndex = ++this.#callIndex;
         return true;
@@ -166,7 +169,8 @@ export class PartyHost {
    */
   #startMedia(party, capturePort) {
     this.#uplink = new Uplink(capturePort, {
-      sendAudio: (timestampUs, packet) => {
+      sendAudio: (timestampUs, packet, nominalLength) => {
+        party.setAudioLength(nominalLength);
         party.sendAudio(timestampUs, packet);
         this.#driver.runTurn();
       },

@@ -26,29 +26,33 @@ export function copyChunk(chunk) {
 
 /** The audio of one call or broadcast. Its samples are the clock of all its tracks. */
 export class MicrophoneEncoder {
+  /** It applies once the encoder is idle. */
   bitrate = MAX_AUDIO_BITRATE;
+  #configuredBitrate = 0;
   /** The timestamp of the next packet, and when that began. It leaves room for pictures that precede the first. */
   #timestampUs = 1_000_000;
   #packetStartMs = performance.now();
   /**
-   * The timestamps of the packets in the encoder, whose own differ between browsers.
-   * @type {number[]}
+   * The timestamps and the nominal lengths of the packets in the encoder. Its own timestamps differ between browsers.
+   * @type {[number, number][]}
    */
-  #pendingTimestamps = [];
+  #pendingPackets = [];
   #encoder;
   #port;
 
   /**
    * Starts the capture at `port`.
    * @param {MessagePort} port
-   * @param {(timestampUs: number, packet: Uint8Array) => void} handlePacket
+   * @param {(timestampUs: number, packet: Uint8Array, nominalLength: number) => void} handlePacket
    */
   constructor(port, handlePacket) {
     this.#encoder = new AudioEncoder({
-      output: (chunk) => handlePacket(this.#pendingTimestamps.shift() ?? chunk.timestamp, copyChunk(chunk)),
+      output: (chunk) => {
+        const [timestampUs, nominalLength] = this.#pendingPackets.shift() ?? [chunk.timestamp, chunk.byteLength];
+        handlePacket(timestampUs, copyChunk(chunk), nominalLength);
+      },
       error: reportError,
     });
-    this.#encoder.configure(createAudioConfig(this.bitrate));
     this.#port = port;
     port.onmessage = ({ data }) => this.#encodeSamples(data);
     port.postMessage(true);
@@ -79,7 +83,12 @@ export class MicrophoneEncoder {
       timestamp,
       data,
     });
-    this.#pendingTimestamps.push(timestamp);
+    if (this.bitrate !== this.#configuredBitrate && this.#pendingPackets.length === 0) {
+      // Unlike a new configuration alone, a reset adds no packet of the encoder's look-ahead.
+      this.#encoder.reset();
+      this.#encoder.configure(createAudioConfig((this.#configuredBitrate = this.bitrate)));
+    }
+    this.#pendingPackets.push([timestamp, Math.ceil((this.#configuredBitrate * PACKET_DURATION_US) / 8e6)]);
     this.#encoder.encode(audio);
     audio.close();
     this.#timestampUs += PACKET_DURATION_US;

@@ -13,7 +13,7 @@ const MAX_BACKLOG_MS = 120;
 
 /**
  * @typedef {object} MediaSink
- * @property {(timestampUs: number, packet: Uint8Array) => void} sendAudio
+ * @property {(timestampUs: number, packet: Uint8Array, nominalLength: number) => void} sendAudio
  * @property {(timestampUs: number, isKeyframe: boolean, picture: Uint8Array) => boolean} sendPicture Returns whether it is sent.
  * @property {() => number} getBacklogMs
  * @property {() => void} requestPicture Makes the page call `addPicture` once.
@@ -44,6 +44,11 @@ export class Uplink {
   setBitrate(bitrate) {
     this.#bitrate = bitrate;
     this.#video?.setBitrate(bitrate - this.#audio.bitrate);
+  }
+
+  /** @param {number} bitrate */
+  setAudioBitrate(bitrate) {
+    this.#audio.bitrate = bitrate;
   }
 
   /** @param {Content | undefined} content */

@@ -17,6 +17,7 @@ pub enum PartyEvent {
     BusyCaller { invite: String },
     KeyframeRequest,
     Bitrate { bits_per_second: f64 },
+    AudioBitrate { bits_per_second: f64 },
     Text { id: u32, text: String },
     FileOffer { id: u32, name: String, length: f64 },
     FileData { id: u32, data: Bytes },

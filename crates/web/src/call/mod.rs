@@ -15,9 +15,6 @@ use crate::event::Event;
 use crate::media::MediaConverter;
 use crate::packer::FramePacker;
 
-/// The page's encoder makes 20 ms of at most 32 kbit/s.
-const MAX_AUDIO_LENGTH: usize = 80;
-
 /// A source, or a reporter's line. After any other call, call [`advance`](Self::advance) and then drain
 /// [`poll_event`](Self::poll_event).
 #[wasm_bindgen]
@@ -63,6 +60,12 @@ impl CallParty {
     #[wasm_bindgen(js_name = sendAudio)]
     pub fn send_audio(&mut self, timestamp_us: f64, packet: Vec<u8>) {
         let _ = self.node.send_frame(self.driver.get_now(), self.packer.pack_audio(timestamp_us, packet));
+    }
+
+    /// Pads later audio packets to `length` bytes, which is what the encoder makes from now on.
+    #[wasm_bindgen(js_name = setAudioLength)]
+    pub fn set_audio_length(&mut self, length: usize) {
+        self.node.session_mut().set_max_audio_length(length);
     }
 
     /// Sends an H.264 picture, and returns whether the call has taken it.
@@ -171,7 +174,6 @@ impl CallParty {
         budget.ignore_names();
         budget.require_gateways();
         node.set_relay_budget(budget);
-        node.session_mut().set_max_audio_length(MAX_AUDIO_LENGTH);
         Self {
             node,
             driver,
@@ -207,6 +209,9 @@ impl CallParty {
             CallEvent::BusyCaller { invite } => PartyEvent::BusyCaller { invite: invite.to_string() },
             CallEvent::KeyframeRequested => PartyEvent::KeyframeRequest,
             CallEvent::Bitrate { bits_per_second } => PartyEvent::Bitrate { bits_per_second: bits_per_second as f64 },
+            CallEvent::AudioBitrate { bits_per_second } => {
+                PartyEvent::AudioBitrate { bits_per_second: bits_per_second as f64 }
+            }
             _ => return None,
         };
         Some(convert_event(&event))
