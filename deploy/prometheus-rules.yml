@@ -101,7 +101,7 @@ groups:
         annotations:
           summary: "Only {{ $value }} roster nodes are serving, so broadcasts pause and removals fail."
       - alert: BlindrelayRelayNearLimit
-        expr: blindrelay_viewers / blindrelay_viewer_limit > 0.9 or blindrelay_worker_busy_ratio > 0.9
+        expr: blindrelay_viewers / blindrelay_viewer_limit > 0.9 or blindrelay_worker_busy_ratio > 0.85
         for: 1m
         labels: { severity: warning }
         annotations:

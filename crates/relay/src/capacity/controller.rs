@@ -158,6 +158,8 @@ pub struct AdmissionController {
     /// The wire bytes per second of one viewer without video.
     audio_rate: f64,
     egress_share: f64,
+    base_egress_share: f64,
+    viewer_count: f64,
     /// The viewer count at which the network was last congested, with its growth since.
     network_limit: Option<f64>,
     was_congested: bool,
@@ -169,9 +171,12 @@ impl AdmissionController {
         let viewer_count = sample.viewer_count as f64;
 
         update_mean(&mut self.egress_share, sample.egress_share);
-        let base_share = self.egress_share.max(sample.egress_share) * sample.base_egress_share;
-        let (fixed_share, viewer_share) =
-            if sample.viewer_count == 0 { (base_share, 0.0) } else { (0.0, base_share / viewer_count) };
+        update_mean(&mut self.base_egress_share, sample.egress_share * sample.base_egress_share);
+        update_mean(&mut self.viewer_count, viewer_count);
+        let (fixed_share, viewer_share) = match sample.viewer_count {
+            0 => (self.base_egress_share, 0.0),
+            _ => (0.0, self.base_egress_share / self.viewer_count),
+        };
         limits.add_resource(sample.viewer_count, fixed_share, viewer_share, &EGRESS_THRESHOLDS);
         limits.egress_load = self.egress_share / USABLE_EGRESS_SHARE;
         let mut may_shed = limits.state == AdmissionState::Saturated;

@@ -132,6 +132,9 @@ impl Capacity {
         if limits.video.is_some() {
             tracing::trace!(config.worker_index, ?sample, ?limits, "the worker's limits were updated");
         }
+        if sample.viewer_rates.withholds_lowest_video {
+            endpoint.counters_mut().increment("video_withheld");
+        }
         endpoint.set_video_limit(now, limits.video);
         self.update_count += 1;
         if !self.is_balancing() {

@@ -147,7 +147,8 @@ impl RelayNode {
     /// Returns whether the egress budget withholds video, or many viewers lack it on a path that other traffic overloads.
     fn is_congested(&self) -> bool {
         let viewers = self.peers.iter().rev().filter(|(_, peer)| peer.grant.role == PeerRole::Viewer);
-        let statuses = viewers.take(CONGESTION_SAMPLE_SIZE).filter_map(|(link, _)| self.endpoint.get_status(*link));
+        let links = viewers.take(CONGESTION_SAMPLE_SIZE).filter(|(link, _)| !self.endpoint.is_remote_viewer(**link));
+        let statuses = links.filter_map(|(link, _)| self.endpoint.get_status(*link));
         let congested_count = statuses.filter(|status| status.is_congested && status.is_path_overloaded).count();
         let min_count =
             (self.viewer_count.min(CONGESTION_SAMPLE_SIZE) / MIN_CONGESTED_DIVISOR).max(MIN_CONGESTED_COUNT);

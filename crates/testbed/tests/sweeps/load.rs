@@ -68,7 +68,8 @@ fn full_relay_refuses_joiners_without_a_handshake_and_keeps_room_for_a_failover(
     for seed in 0..5 {
         scenario.seed = seed;
         let report = simulate(&scenario, &FaultConfig::default()).report;
-        let [before, after] = [9, 13].map(|time_s| get_max_viewer_count(&report, time_s));
+        let get_counts = |time_s: usize| report.relay.load_timeline[time_s].viewer_counts.iter();
+        let (before, after) = get_counts(9).zip(get_counts(14)).find_map(|(before, after)| before.zip(*after)).unwrap();
         assert!(before < 55 && after * 10 >= before * 11, "{before} viewers, and then {after}:\n{report}");
         let get_count = |name| report.counters["relay"].get(name).copied().unwrap_or(0);
         assert!(get_count("handshake_refused") > 10 * get_count("refused_full"), "{:?}", report.counters["relay"]);

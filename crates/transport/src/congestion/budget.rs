@@ -176,7 +176,7 @@ impl EgressBudget {
         };
         let mut is_urgent = step_count < request.step_count;
         if class == LinkClass::RemoteViewer {
-            step_count = step_count.min(self.remote.get_initial_step_count());
+            step_count = self.remote.admit_feed(now, &VideoRequest { step_count, ..request });
             is_urgent |= self.remote.is_overloaded(now);
         }
         let grant = VideoRequest { step_count, ..request };
@@ -196,6 +196,11 @@ impl EgressBudget {
         self.is_congested || now < self.overload_end
     }
 
+    /// Returns whether the links of viewers of other zones should.
+    pub fn is_remote_overloaded(&self) -> bool {
+        self.remote.is_limited()
+    }
+
     /// Returns whether the link with this random `phase` should.
     pub fn is_link_overloaded(&self, now: Instant, phase: u8) -> bool {
         self.is_overloaded(now)
@@ -211,10 +216,10 @@ impl EgressBudget {
         self.overload_end = self.overload_end.max(now + BRIEF_OVERLOAD_DURATION);
     }
 
-    /// Ignores a vote on packets that were sent before the last decrease.
+    /// Ignores a vote on packets that were sent before the last decrease. A full link to another zone costs no local viewer its video.
     pub fn record_vote(&mut self, vote: Vote, class: LinkClass) {
         if class == LinkClass::RemoteViewer {
-            self.remote.record_vote(vote);
+            return self.remote.record_vote(vote);
         }
         if vote.start < self.decrease_time {
             return;
@@ -282,7 +287,8 @@ impl EgressBudget {
                 .map(|class| links.partition_point(|(other_class, _)| *other_class < class));
         let mut requests: Vec<_> =
             links.iter().map(|(_, link)| link.get_video_request(now + UPDATE_INTERVAL)).collect();
-        let has_remote_overflow = self.remote.limit_requests(now, &mut requests[remote_start..]);
+        let remote_delays_s = links[remote_start..].iter().map(|(_, link)| link.voter.last_delay_s);
+        let has_remote_overflow = self.remote.limit_requests(now, &mut requests[remote_start..], remote_delays_s);
         let sum_video_rates =
             |requests: &[VideoRequest]| requests.iter().map(VideoRequest::get_video_rate).sum::<f64>();
         let base_rate: f64 = requests.iter().map(|request| request.base_rate).sum();
@@ -330,7 +336,10 @@ impl EgressBudget {
             link.cap_steps(
                 now,
                 is_capped.then_some(request.step_count),
-                CapMode { is_urgent, needs_probe: self.is_learned_rate_reached },
+                CapMode {
+                    is_urgent,
+                    needs_probe: self.is_learned_rate_reached || (is_remote && self.remote.is_overloaded(now)),
+                },
             );
         }
         if let Some(limit) = &self.limit {

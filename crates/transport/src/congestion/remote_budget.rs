@@ -1,7 +1,10 @@
 //! The budget of the viewers of other zones.
 //!
 //! They share a link of unknown rate with the relay tree and the roster, so they are background traffic, as in LEDBAT
-//! (RFC 6817): they start at the lowest video, gain rate slowly, and yield to a queue that other links still tolerate.
+//! (RFC 6817): they gain higher renditions slowly, and yield to a queue that other links still tolerate.
+//!
+//! A dead zone's viewers arrive together. If their video filled that link, the handshakes of the rest would be lost. So a
+//! crowd whose lowest rendition is large starts with audio, and gets the video in a **slow start** once it has arrived.
 
 use std::time::Duration;
 
@@ -10,7 +13,16 @@ use blindrelay_proto::Instant;
 use super::allocation::{VideoRequest, allocate_steps, sum_step_rates};
 use super::votes::{OVERLOAD_DURATION, UPDATE_INTERVAL, VOTE_DECAY, Vote, get_growth};
 
-/// The rate grows by at most this factor in one update.
+/// A lowest video of up to this multiple of the audio's rate needs no slow start.
+const MAX_INITIAL_RATIO: f64 = 3.0;
+/// Nor do this many feeds in one update, beyond the unused rate. The half covers the differences between their rates.
+const FREE_FEED_COUNT: f64 = 3.5;
+/// A slow start waits for this long. It then grants this share of the lowest video, and doubles that in each update.
+const ARRIVAL_DURATION: Duration = Duration::from_millis(750);
+const INITIAL_SHARE: f64 = 0.25;
+/// A higher mean queue delay ends it. The backlog of the crowd's audio causes that on a link without room for the video.
+const MAX_START_DELAY_S: f64 = 0.015;
+/// Otherwise the rate grows by at most this factor in one update.
 const MAX_GROWTH: f64 = 1.05;
 /// Evidence needs half of the votes and this decayed count, which exceeds that of a single vote.
 const MIN_VOTE_COUNT: f64 = 1.3;
@@ -22,12 +34,24 @@ const OVERFLOW_DECREASE: f64 = 0.15;
 /// Packets that are sent this soon after a decrease still meet the queue that caused it.
 const DRAIN_DURATION: Duration = UPDATE_INTERVAL.saturating_mul(2);
 
+/// How much of the lowest video the links get at least.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+enum Phase {
+    #[default]
+    Steady,
+    /// The growth begins at this time.
+    SlowStart(Instant),
+    /// An overflow has shown that it does not fit.
+    Overflow,
+}
+
 #[derive(Default)]
 pub struct RemoteBudget {
     /// In wire bytes per second, with layer 0.
     rate: f64,
-    /// Whether `rate` may be too low for the lowest video of all links.
-    withholds_lowest_video: bool,
+    /// What new feeds may take until the next update.
+    spare_rate: f64,
+    phase: Phase,
     /// When the growth began.
     growth_start: Instant,
     decrease_time: Option<Instant>,
@@ -43,9 +67,19 @@ impl RemoteBudget {
         }
     }
 
-    /// Returns the steps with which a new feed starts.
-    pub fn get_initial_step_count(&self) -> usize {
-        usize::from(!self.withholds_lowest_video)
+    /// Returns the steps with which a new feed that seeks `request` starts.
+    pub fn admit_feed(&mut self, now: Instant, request: &VideoRequest) -> usize {
+        let is_large = request.step_count > 0 && request.step_rates[0] > request.base_rate * MAX_INITIAL_RATIO;
+        if is_large && self.phase == Phase::Steady {
+            self.spare_rate -= request.step_rates[0];
+            if self.spare_rate < -request.step_rates[0] * FREE_FEED_COUNT {
+                tracing::debug!("a slow start of remote viewers began");
+                self.phase = Phase::SlowStart(now + ARRIVAL_DURATION);
+            } else {
+                self.rate += request.base_rate + request.step_rates[0];
+            }
+        }
+        request.step_count.min((self.phase == Phase::Steady || (!is_large && self.phase != Phase::Overflow)).into())
     }
 
     /// Returns whether the links have recently shown a queue.
@@ -53,17 +87,32 @@ impl RemoteBudget {
         self.decrease_time.is_some_and(|time| now < time + OVERLOAD_DURATION)
     }
 
-    /// Adjusts the rate and lowers `requests` to it. Returns whether the path overflows, so that no link can wait for a keyframe.
-    pub fn limit_requests(&mut self, now: Instant, requests: &mut [VideoRequest]) -> bool {
+    /// Returns whether the links should send as few datagrams and as little redundancy as they can.
+    pub fn is_limited(&self) -> bool {
+        self.phase == Phase::Overflow
+    }
+
+    /// Adjusts the rate and lowers `requests` to it. `delays_s` are the queue delays of their links.
+    /// Returns whether the path overflows, so that no link can wait for a keyframe.
+    pub fn limit_requests(
+        &mut self,
+        now: Instant,
+        requests: &mut [VideoRequest],
+        delays_s: impl Iterator<Item = f64>,
+    ) -> bool {
         let [_, has_queue, has_overflow] =
             self.vote_counts.map(|count| count >= MIN_VOTE_COUNT.max(self.vote_counts[0] / 2.0));
+        let is_starting = matches!(self.phase, Phase::SlowStart(_));
+        let delay_sum_s: f64 = delays_s.map(|delay_s| delay_s.min(4.0 * MAX_START_DELAY_S)).sum();
+        let has_queue = has_queue || (is_starting && delay_sum_s > MAX_START_DELAY_S * requests.len() as f64);
         self.vote_counts = self.vote_counts.map(|count| if has_queue { 0.0 } else { count * (1.0 - VOTE_DECAY) });
         let base_rate: f64 = requests.iter().map(|request| request.base_rate).sum();
         let step_rates = sum_step_rates(requests);
-        let lowest_video_rate = base_rate + step_rates[0];
         if has_queue {
             let has_higher_rendition = requests.iter().any(|request| request.held_count > 1);
-            self.withholds_lowest_video |= has_overflow && !has_higher_rendition && requests.len() >= MIN_LINK_COUNT;
+            if (has_overflow || is_starting) && !has_higher_rendition && requests.len() >= MIN_LINK_COUNT {
+                self.phase = Phase::Overflow;
+            }
             self.rate *= if has_overflow { OVERFLOW_DECREASE } else { QUEUE_DECREASE };
             (self.growth_start, self.decrease_time) = (now, Some(now));
             tracing::debug!(has_overflow, link_count = requests.len(), "the budget of remote viewers decreased");
@@ -72,34 +121,67 @@ impl RemoteBudget {
                 self.growth_start = now;
             }
             self.rate *= get_growth(now - self.growth_start).min(MAX_GROWTH);
-            self.withholds_lowest_video &= self.rate < lowest_video_rate || self.is_overloaded(now);
         }
-        let min_rate = if self.withholds_lowest_video { base_rate } else { lowest_video_rate };
+        let lowest_share = match self.phase {
+            Phase::Steady => 1.0,
+            Phase::SlowStart(time) if now < time => 0.0,
+            Phase::SlowStart(time) => INITIAL_SHARE * (now - time).div_duration_f64(UPDATE_INTERVAL).exp2(),
+            Phase::Overflow => f64::from(self.rate >= base_rate + step_rates[0] && !self.is_overloaded(now)),
+        };
+        if lowest_share >= 1.0 {
+            self.phase = Phase::Steady;
+        }
         // A rate that the links do not use is unproven. The margin lets them keep their layers while the demand fluctuates.
         let max_rate = (base_rate + step_rates.iter().sum::<f64>()) / QUEUE_DECREASE.sqrt();
-        self.rate = self.rate.min(max_rate).max(min_rate);
+        self.rate = self.rate.min(max_rate).max(base_rate + step_rates[0] * lowest_share.min(1.0));
+        self.spare_rate = (self.rate - base_rate - step_rates[0]).max(0.0);
         allocate_steps(requests, self.rate - base_rate);
         has_overflow
     }
 }
 
-#[test]
-fn remote_viewers_start_at_the_lowest_video_and_lose_it_last() {
-    let (mut budget, mut now, mut step_counts) = (RemoteBudget::default(), Instant::ZERO, [1; 4]);
-    let mut run_updates = |update_count, has_queue, has_overflow| {
-        for _ in 0..update_count {
-            now += UPDATE_INTERVAL;
-            let vote = Vote { weight: 0, duration_s: 0.25, start: now, has_queue, has_overflow };
-            (0..4).for_each(|_| budget.record_vote(vote));
-            let mut requests = super::allocation::create_requests(step_counts);
-            budget.limit_requests(now, &mut requests);
-            step_counts = requests.map(|request| request.step_count);
+#[cfg(test)]
+mod tests {
+    use super::super::allocation::create_requests;
+    use super::*;
+
+    #[test]
+    fn remote_viewers_start_at_the_lowest_video_and_lose_it_last() {
+        let (mut budget, mut now, mut step_counts) = (RemoteBudget::default(), Instant::ZERO, [1; 4]);
+        let mut run_updates = |update_count, has_queue, has_overflow| {
+            for _ in 0..update_count {
+                now += UPDATE_INTERVAL;
+                let vote = Vote { weight: 0, duration_s: 0.25, start: now, has_queue, has_overflow };
+                (0..4).for_each(|_| budget.record_vote(vote));
+                let mut requests = create_requests(step_counts);
+                budget.limit_requests(now, &mut requests, std::iter::empty());
+                step_counts = requests.map(|request| request.step_count);
+            }
+            step_counts
+        };
+        assert_eq!(run_updates(16, false, false), [1; 4]);
+        assert_eq!(run_updates(60, false, false), [3; 4]);
+        assert_eq!(run_updates(20, true, false), [1; 4]);
+        assert_eq!(run_updates(4, true, true), [0; 4]);
+        assert_eq!(run_updates(100, false, false), [3; 4]);
+    }
+
+    #[test]
+    fn crowd_gets_a_small_video_at_once_and_a_large_one_in_a_slow_start() {
+        for (base_rate, expected_counts) in [(50.0, [40; 6]), (5.0, [3, 1, 1, 9, 19, 40])] {
+            let mut budget = RemoteBudget::default();
+            let mut requests = create_requests([0; 40]).map(|request| VideoRequest { base_rate, ..request });
+            let mut counts = vec![requests.iter().map(|request| budget.admit_feed(Instant::ZERO, request)).sum()];
+            for update_index in 1..6 {
+                requests.iter_mut().for_each(|request| request.step_count = 1);
+                budget.limit_requests(
+                    Instant::ZERO + UPDATE_INTERVAL * update_index,
+                    &mut requests,
+                    std::iter::empty(),
+                );
+                counts.push(requests.iter().map(|request| request.step_count).sum::<usize>());
+            }
+            assert_eq!(counts, expected_counts, "base_rate = {base_rate}");
         }
-        step_counts
-    };
-    assert_eq!(run_updates(16, false, false), [1; 4]);
-    assert_eq!(run_updates(60, false, false), [3; 4]);
-    assert_eq!(run_updates(20, true, false), [1; 4]);
-    assert_eq!(run_updates(4, true, true), [0; 4]);
-    assert_eq!(run_updates(100, false, false), [3; 4]);
+    }
 }

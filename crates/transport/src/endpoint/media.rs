@@ -90,6 +90,11 @@ impl Endpoint {
         self.budget.viewer_rates()
     }
 
+    /// Returns whether the peer at `link` has stated that it is a viewer of another zone.
+    pub fn is_remote_viewer(&self, link: LinkId) -> bool {
+        self.get_link(link).is_some_and(|link| link.is_remote)
+    }
+
     /// Makes all links send fewer datagrams and less redundancy for a moment, because the owner fills their shared path.
     pub fn record_egress_overload(&mut self, now: Instant) {
         self.budget.record_overload(now);

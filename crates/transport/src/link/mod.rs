@@ -209,6 +209,7 @@ impl Link {
             && self.controller.get_queue_delay() < MAX_EXEMPT_QUEUE_DELAY;
         self.is_egress_overloaded =
             !is_exempt && !self.ignores_egress_overload && budget.is_link_overloaded(now, self.phase);
+        self.is_egress_overloaded |= self.is_remote && self.config.is_batched && budget.is_remote_overloaded();
     }
 
     /// Only a packet ends the evidence of an overload, so that of a silent link expires.
