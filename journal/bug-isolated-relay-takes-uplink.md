@@ -14,7 +14,10 @@ tester's script, the longest gap at a healthy relay was 0.23 s.
 **Cost.** A real stall is noticed a round trip later, or a second if that handshake is lost. A fourth relay then sees the publisher's address, and can hide the stall.
 
 **What remains.** A cut-off standby asks for a copy without any probe, and a cluster of three has no second witness. With a random relay cut off, the simulated video is frozen
-for 15 to 44% of the run on 6 of 24 seeds with six relays, and for over 4% on 14 of 24 with three. The fix above changed none of these runs. No fix was attempted.
-The publisher would have to ask an unused relay before it grants a copy that does not fit.
+for 15 to 44% of the run on 6 of 24 seeds with six relays, and for over 4% on 14 of 24 with three. The fix above changed none of these runs.
+
+**Failed attempts.** Refusing a copy while the uplink's measured rate is too low and the probed relay has the stream left the expected failure as it was. Leaving the standby instead of the
+ingest relay, if the probed relay had the stream at the request, left 3 of 24 seeds frozen for over 7.5% with six relays and 18 of 24 with three. Two traces show other causes: a cut-off
+relay of the best rank returns after its backoff and takes the uplink again, and with three relays the only witness may be the cut-off one. Both attempts were removed.
 
 **Tests.** `stall_of_one_relay_needs_the_confirmation_of_another`. `one_isolated_relay_freezes_no_broadcast_on_an_uplink_with_room_for_one_copy` is expected to fail.

@@ -13,7 +13,7 @@ The proposal was one measure of lag, one score, and hedged subscriptions under o
 | --- | --- |
 | Three flags and a setter | `SelectorRole`, with three parameters |
 | 48 candidates, reserves that rotate in, and permanent contacts | Every relay is a candidate. After 12 handshakes, every second one goes to another zone, or to a relay that has refused and is therefore reachable |
-| Pauses of 6 s after a train and 18 s after a trial, a remembered narrow neighbor, and two limits | One backoff that triples. A failed train is one step and a deficient trial two. Any pause makes the next comparison prefer another zone |
+| Pauses of 6 s after a train and 18 s after a trial, a remembered narrow neighbor, and two limits | One backoff that triples. A failed train is one step. A deficient trial is four, unless it is the first and in the degraded relay's zone. Any pause makes the next comparison prefer another zone |
 | A train before a return, a timer of distrust, and a doubtful zone | The time of a relay's last fault |
 | A shortcut for a publisher's lossy and slow link | Any degraded link loses to a much faster one, after the usual second |
 | Rounds of up to three for 19 s of a stall, and then polls | Four handshakes, and then polls whose interval is half of the stall's age |
@@ -29,6 +29,11 @@ A trial to the relay of a selected link that had recovered never won or lost, an
 | Of those, with a wait of over 3 s for any frame | 26 | 21 |
 
 That difference is within the noise of a flipped seed, and the second build also had the compact call audio. The changes were measured only together.
+
+## Wrong guesses
+
+- **Two steps suffice after a deficient trial.** A policer passes the train, so its viewers had more trials, and their audio's p99 in `audio-fallback` was 774 ms. With four steps it is 434 ms.
+- **A narrow viewer can commit to every planned move.** Viewers that already lacked video followed a rebalancing without a trial. Only a link without a defect commits now.
 
 ## Calls
 

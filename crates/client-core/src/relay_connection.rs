@@ -75,7 +75,7 @@ pub struct RelayConnection {
     /// A publisher's relays in rank order, each with its addresses, and the index of the best one that it uses.
     ranking: Vec<Vec<Candidate>>,
     leading_index: Option<usize>,
-    pub supply_probe: SupplyProbe,
+    supply_probe: SupplyProbe,
     has_merged_trust: bool,
     manifest_fetcher: LinkFetcher<LinkId>,
     membership: Membership,

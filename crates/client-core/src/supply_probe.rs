@@ -19,35 +19,28 @@ const MAX_CANDIDATE_COUNT: usize = 8;
 pub struct SupplyProbe {
     link: Option<LinkId>,
     /// The answer on `link`.
-    greeting: Option<Greeting>,
+    supply: Option<Supply>,
     next_probe: Instant,
     /// Selects the candidate. A probe without an answer or with a stall changes it.
     failure_count: usize,
     probed_key: Option<ExchangeKey>,
     has_unconfirmed_stall: bool,
-    /// When the probed relay last stated that it gets the whole stream, unless it has stated otherwise since.
-    last_complete: Option<Instant>,
 }
 
 impl SupplyProbe {
     /// Delays the next probe by `PROBE_INTERVAL`, because the publisher itself may be the cause of a stall.
     pub fn postpone(&mut self, now: Instant, endpoint: &mut Endpoint) {
         self.next_probe = now + PROBE_INTERVAL;
-        self.greeting = None;
+        self.supply = None;
         self.link.take().into_iter().for_each(|link| endpoint.close(link));
-    }
-
-    /// Returns whether the latest answer has shown that the ingest relay supplies another relay.
-    pub fn is_tree_supplied(&self, now: Instant) -> bool {
-        self.last_complete.is_some_and(|time| now < time + PROBE_INTERVAL * 3 / 2)
     }
 
     pub fn handle_event(&mut self, event: &Event) {
         match event {
             _ if Some(event.link()) != self.link => {}
-            Event::Connected { .. } => self.greeting = Some(Greeting::default()),
+            Event::Connected { .. } => self.supply = Some(Supply::default()),
             Event::Datagram { payload, .. } => {
-                self.greeting = Some(Greeting::decode(payload));
+                self.supply = Some(Greeting::decode(payload).supply);
             }
             _ => {}
         }
@@ -63,9 +56,7 @@ impl SupplyProbe {
         endpoint: &mut Endpoint,
     ) -> bool {
         let candidates = candidates.take(MAX_CANDIDATE_COUNT);
-        if let Some(Greeting { supply, header, .. }) = self.greeting.take() {
-            // A relay without a header has not asked for the stream.
-            self.last_complete = header.filter(|_| supply == Supply::Complete).map(|_| now);
+        if let Some(supply) = self.supply.take() {
             self.link.take().into_iter().for_each(|link| endpoint.close(link));
             let was_stalled = std::mem::take(&mut self.has_unconfirmed_stall);
             let other_index = candidates.clone().position(|candidate| Some(candidate.contact.key) != self.probed_key);

@@ -92,14 +92,7 @@ impl Ingest {
             self.obligation = None;
             return;
         };
-        // A standby that lacks the stream while another relay gets it is cut off itself, and its copy must not displace that.
-        let fanout = &broadcast.outgoing.fanout;
-        let is_copy_refused = fanout.is_subscribed(link)
-            && fanout.lacks_room_for_copy(link, &connection.endpoint)
-            && connection.supply_probe.is_tree_supplied(now.instant);
-        if !is_copy_refused {
-            broadcast.grant_requests(now, &mut connection.endpoint, link, now.instant < self.next_choice);
-        }
+        broadcast.grant_requests(now, &mut connection.endpoint, link, now.instant < self.next_choice);
         let obligation = broadcast.get_obligation(&connection.endpoint, link);
         if obligation != Some(Obligation::Subscription) {
             self.last_served_at = Some(now.instant);
@@ -113,7 +106,7 @@ impl Ingest {
             let extra_copy_count = connection.selector.active_links().filter(is_fed_standby).count();
             let is_media_late = is_late(now.instant, link, fanout, &connection.endpoint);
             let lacks_room = !is_complete || fanout.lacks_room_for_copy(link, &connection.endpoint) || is_media_late;
-            if connection.probe_supply(now.instant, is_complete && !is_media_late && !self.has_extra_links) {
+            if connection.probe_supply(now.instant, !lacks_room && !self.has_extra_links) {
                 self.stall_expiry = now.instant + REPORT_LIFETIME;
             }
             let is_extra_link_fed = healthy_links.iter().skip(RANKED_LINK_COUNT).any(is_fed_standby);

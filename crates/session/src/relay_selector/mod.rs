@@ -448,6 +448,8 @@ impl RelaySelector {
             _ => None,
         };
         let Some(link) = self.find_link_mut(link) else { return false };
+        // A deficient link may be as good as any, so only a trial can replace it.
+        let reason = reason.filter(|_| link.is_sound() && !link.monitor.has_defect());
         link.departure = link.departure.or(reason.map(|reason| (reason, now)));
         link.departure.is_some()
     }

@@ -197,8 +197,13 @@ impl RelaySelector {
             let (contact, has_bad_path) = (link.candidate.contact, link.monitor.has_bad_path());
             let (is_remote, is_stalled) = (self.is_remote(link.rank), link.monitor.is_stalled());
             if is_trial && link.is_comparison {
-                // The trial had room by its train and was deficient too, as behind a policer.
-                self.pause_comparisons(now, if self.trial_rate.is_some() && has_bad_path { 2 } else { 1 }, true);
+                // The trial had room by its train and was deficient too, as behind a policer. The first one in the
+                // degraded relay's own zone may show a fault of that zone instead.
+                let is_neighbor = !self.comparison_backoff.has_paused()
+                    && self.selected_links().any(|other| other.candidate.is_colocated(&link.candidate))
+                    && self.candidates.entries.iter().any(|entry| entry.candidate.zone != link.candidate.zone);
+                let is_own_fault = self.trial_rate.is_some() && has_bad_path && !is_neighbor;
+                self.pause_comparisons(now, if is_own_fault { 4 } else { 1 }, true);
             }
             if goal.is_some() {
                 self.record_failure(now, contact, false);
