@@ -364,4 +364,12 @@ test("the link and the ffmpeg command that dev prints work together", async (con
   const player = await openPlayer(context, result.link);
   await player.waitForProgress();
   await player.waitForState("playing", "Live");
+
+  // The link carries the channel secret, so an external distributor has the player's session.
+  const listNodes = async () => {
+    const status = new Process(BINARY, ["status", "--channel", "demo", "--json"], result.directory);
+    await status.waitForOutput("}\n");
+    return /** @type {{ role: string, viewer_count: number }[]} */ (JSON.parse(status.output).nodes);
+  };
+  await waitUntil(listNodes, (nodes) => nodes.some((node) => node.role === "distributor" && node.viewer_count === 1));
 });

@@ -94,6 +94,15 @@ fn random_fault_schedules_keep_every_promise_and_recover() {
     assert!(partial_misses.is_empty(), "P5 is missed in part: {partial_misses:#?}");
 }
 
+/// The seeds from 10^12 on kill, pause, partition and duplicate distributors.
+#[test]
+fn random_fault_schedules_with_distributors_keep_p1_to_p4() {
+    (0..24).into_par_iter().for_each(|index| {
+        let report = simulate_random(1_000_000_000_000 + index).report;
+        assert!(report.violations.values().all(|count| *count == 0), "{report}");
+    });
+}
+
 #[test]
 fn joiners_at_every_10_ms_of_a_rotation_play_within_3_seconds() {
     let events = [
