@@ -1,64 +1,66 @@
 # Key distributors
 
-## State
+## Results
 
-**Distributors run only in the testbed.** No file stores the channel secret and no command starts a distributor, so
-every deployed viewer is admitted by its publisher. This section overrides the design below where they differ.
+With `bench` on 32 cores (AMD EPYC), which the load generator shares with the servers:
 
-| Exists | Where |
-| --- | --- |
-| Distributors in the stream header, key streams, share labels, manifest version 3 (only if it lists distributors), `ChannelRoot`, `ChannelSecret` | `proto`: `distribution.rs`, `stream.rs` |
-| Offers (Noise IK inside the link) of self-expiring shares; one store for embedded and external distributors | `e2ee/src/broadcast`: `offer.rs`, `share_source.rs`, `share_store.rs`, `key_stream.rs` |
-| The viewer's choice, failover after 1.2 s (plus 0.6 s per attempt), and return | `e2ee/src/broadcast/key_sources.rs` |
-| Claims: keyed 8-byte tags in a hash chain, at most 2^20 per feed | `roster/src/protocol/claims.rs` |
-| `DistributorNode`, and the publisher's links to it | `client-core`: `distributor/`, `publisher/distributor_links.rs` |
-| Forwarding of key streams | `relay`: `node/key_streams.rs`, `broadcast/followers.rs` |
-| `distributor_count`, `old_ticket_percent`, `distributor:random`, `distributor:all`, the report's `distributor`, P1 for distributors; `sim --random` draws distributors from seed 10^12 on | `testbed` |
-
-An independent model reviewed the design. Since then the channel root derives from the organization's seed, an expired
-share is followed by the oldest usable generation, and the sender's signed heartbeat lists the silent distributors.
-
-`home-restart.toml` at 1/100 of its size, in `sim`, one seed (54), debug build. Every expectation holds:
-
-| | 3 distributors | none |
+| Scenario | Runs | Result |
 | --- | --- | --- |
-| Join, median | 305 ms | 218 ms |
-| Resume after the restart: median, p99, maximum | 482, 582, 674 ms | 520, 654, 658 ms |
-| Lockout, maximum | 980 ms | 876 ms |
-| Resume after a distributor's kill, maximum | 340 ms | |
-| Wire ratio | 3.409 | 3.272 |
-| Publisher's uplink | 298 kbit/s | 264 kbit/s |
+| `home-restart`: 21,000 listeners, three distributors, a publisher that is down for 2 s | 3 | P1 to P5 held. Back after 1.1 to 1.2 s (median) and at most 2.3 s. **Each run missed its bound** of 1.2 s for p99, with 1.3 to 1.6 s |
+| `home-takeover`: the same with a standby | 3 | P1 to P5 held. Back 1.6 to 1.7 s after the crash (median), and at most 2.3 s. One run missed its bound of 2.2 s for p99, by 39 ms |
+| `join-rate`: 20,000 joins in 2 s, eight distributors | 2 | Passed. Joins took 0.5 s (median), and at most 1.9 s |
 
-At this size distributors cost more than they save. Their benefit at the full size is not measured.
+The restart's miss comes from the viewers' search for another relay, which begins 1.5 s into the outage: about four handshakes for each
+viewer, which keep the ten relay threads at 80 to 100% for 2 s. With an outage of 0.7 s, p99 was 949 ms (one run), and 3,000 viewers in `sim`,
+where handshakes cost no time, need 574 ms. The previous selector made eight handshakes, and had a p99 of 2,243 ms with two waits
+of over 3 s (one run). A slower `start_round` after a greeting that states a stall is the next step; it delays the viewers of relays that are cut off.
 
-The final model passes 10,000 long histories (longest lockout 2,724 ms). Of 2,000 histories, 491 fail without rule 10a,
-9 without 10c, 107 without 10d and 1,802 without 11. **None fails without 10b**, so the model exits with 1; the failure
-quoted below came from an earlier version. At first an exemption for restored memories hid the need for 10d. A bug of
-the first implementation: a ticket was expanded with the key stream's ID instead of the channel's.
+| 8,000 listeners, 200 joins and 200 departures a second, one run each | No distributor | Eight |
+| --- | --- | --- |
+| Listeners for each relay core | 4,973 | 4,935 |
+| Wire ratio | 3.61 | 3.51 |
+| Join: median, maximum | 238, 532 ms | 320, 620 ms |
+| Lockout: median, maximum | 752, 982 ms | 730, 1,053 ms |
+| The publisher's uplink | 1,449 kbit/s | 466 kbit/s |
+| All distributors | | 0.34 cores |
 
-### Left to do, in order
+So a slice every 500 ms costs a relay under 1% for each viewer, which is within the noise, and a join costs one more round trip.
+In `sim`, a publisher of 32 kbit/s on 5% loss sends 258 kbit/s without distributors, 279 with one, 329 with eight, and 363
+while viewers join. Keys and clocks thus take about 105 kbit/s, whatever the audience.
 
-1. Verification: compare `sim --random` on fresh seeds with the previous binary (the embedded distributor and the relay's
-   clock batching changed); sweep seeds from 10^12; `bench`; video; the full `home-restart.toml`, and a reduced one in CI;
-   viewers per relay core with key streams.
-2. Planted defects for rules 1, 2, 4, 5 and 9, and for a distributor that holds a frame key. Until then nothing shows
-   that the checks detect a faulty distributor. Tests of a duplicate instance, and that offers to a revoked one stop.
-3. Stored formats with samples: credential version 3 (`ChannelRoot` for an admin, `Signer.channel_secret` for a
-   publisher, neither for other roles), ticket version 3 (`TicketFile.channel_secret`, sealed if the ticket is issued to
-   a viewer's own key), and a sample of manifest version 3. Both fields are `#[serde(skip)]`. An older admin credential
-   issues tickets without a secret and says so.
-4. `credential create distributor`, distributors in `manifest sign`, `blindrelay distributor` (`DistributorNode` with a
-   job pool, manifest refresh, metrics), `status`, `dev`.
-5. The manuals, which describe none of the new wire fields and messages: `protocol.md`, `protocol-e2ee.md`,
-   `protocol-roster.md`, architecture, threat model, `testbed.md`; the changelog (new fields of `Signer`, `ViewerAccess`
-   and `TicketFile`).
-6. Deferred eviction of viewers that only left (rule 5). In the model: a history for 10b, the lease mode without
-   distributors, and the embedded distributor's view at the draw.
+Evicting departed viewers in batches lowers the key updates of 600 viewers with 15 joins and 15 leaves a second from 35.4 to 8.5 kbit/s.
 
-Limits: the list of distributors is fixed per incarnation; the manifest shows their addresses; a key stream's header
-costs a join one more round trip to the relay; no claim is exclusive for 15 s after a roster node starts.
+At `8b0b940`, of 200 random schedules with distributors (seeds from 10^12 + 6000), 20 violate P5, against 16 of 200 without (from 6000), and none P1 to P4.
+The former also kill, pause, partition and duplicate distributors. Nine of the 20 fail without distributors too; most others miss
+the bound of a join by under a second.
 
-## Design
+## Review
+
+A second reader checked the code against the safety rules and the design review. The rules hold. It found:
+
+| Finding | Outcome |
+| --- | --- |
+| A viewer that returned from the embedded distributor lost its media subscription when its old leaf was evicted: 150 false failovers of 150 viewers | `UnfollowKeys` |
+| Distributors' frame secrets never reached the checker, so P1 could not fail for them | Fixed |
+| The check of removed viewers that rejoin ignored external admissions | Fixed |
+| The check of duplicates forgot a viewer's frames at its restart, so it missed a roster that calls every claim exclusive | Fixed |
+| No claim is exclusive for 15 s after a roster node starts, so nearly every simulated join took the fallback of rule 10 | The testbed's first start is exempt. Before that and the feed scheduler, 62 of 300 random schedules missed P5 |
+| Departed viewers were evicted at once | Rule 5 is built |
+| The model had no history that needs rule 10b | It now loses the claims of a first run |
+
+`defects.toml` plants a breach of rules 1, 2, 4, 5, 8, 9 and 10. A unit test catches that of rule 4, and the checker the others.
+In the first implementation, a ticket was expanded with the key stream's ID instead of the channel's.
+
+## Limits
+
+- The list of distributors is fixed for an incarnation, and the manifest shows their addresses.
+- A key update still goes whole to every zone. Trees for each zone are not built, so a million viewers with heavy removals remain out of reach.
+- A joiner cannot tell a dead distributor from a relay that withholds its key stream, so it may also change its relay.
+- A crashed device's session at an external distributor does not expire by silence, so that subscriber's later joins wait for a keyframe.
+- No test measures the 3 s after which offers to a revoked distributor end. A test with real processes shows that they end.
+- At `8b0b940`, `sim --random 1 --seed 1000000005070` has 12 s without a frame after both relays have altered and dropped control messages.
+  On 20 other seeds, that schedule has one gap of 15 s, and without the distributor one of 5 s. The cause is not known.
+- The model lacks the lease mode without distributors, and the embedded distributor's view at the draw.
 
 ## Problem
 
@@ -90,7 +92,7 @@ Both are the same `Distributor` type. They differ in the secret that they wrap a
 
 - `Role::Distributor` is a credential for all channels. Its identity is also the process's link key.
 - The manifest (version 3) lists up to 16 distributors, as it lists roster nodes. A `DistributorId` is 4 bytes of a hash of the signing key.
-- `channel secret = KDF(name key, channel)`, so organization keys and administrators' files do not change. Publishers' credential files
+- `channel secret = KDF(channel root, channel)`, 16 bytes. The root derives from the organization's seed, and is in administrators' files. Publishers' credential files
   and ticket files (version 3) get an optional secret. A ticket for a subscriber's own key has it encrypted to that key. It is not part of the
   signed ticket, which relays and distributors see. An absent secret is `None`, never zeros.
 - A publisher with a secret links to the manifest's distributors at its start, also as a standby. Its hello names the channel, and
@@ -108,7 +110,7 @@ distributor → sender
   Stored { incarnation, generation }                            a relay has the update with that share
   Admitted { may_refuse_keyframe }                              at most one for each offer; drives keyframe requests
 viewer ↔ relay, on the viewer's one link
-  KeyStream { distributor, Open | Close | Join | Request | FollowKeys }
+  KeyStream { distributor, Follow | Close | Join | Request }
   Announce, Reply and KeySlice as for the media stream; KeyStreamStalled(distributor)
 distributor → roster
   Observe { channel, nonce, feed }                              a probe without registration or presence
@@ -176,7 +178,7 @@ settles that from its session table. With several, the earlier run may have been
 A watcher of a channel with distributors, the embedded one's included, makes a **claim** for each hello: a lookup that is counted even if the feed
 already covers the subscriber. Nodes keep claims in memory, in the feed.
 
-- (a) A node calls a claim **exclusive** if no other feed of the channel that was probed in the last 15 s has the subscriber's prefix. With a majority
+- (a) A node calls a claim **exclusive** if no other feed of the channel that was probed in the last 15 s has the subscriber's tag. With a majority
   of those, the distributor's own table decides as before. Otherwise the viewer starts at its own start, by its clock proof.
 - (b) A share is released only while a majority holds all claims. View times already have that property. So each frame of the last 10 s that an
   earlier run could open has a majority whose feed was probed within 12.73 s, and any other majority meets it.
@@ -185,7 +187,7 @@ already covers the subscriber. Nodes keep claims in memory, in the feed.
   sees a chain that is not its own has a twin. It takes a new watcher ID, which makes the twin's feed another feed under (a).
 
 This needs no clock at the restored process, and not the rule that a share goes to only one instance. It costs each join a round trip to the
-roster, which then learns 3 bytes of each viewer's pseudonym, as it already does during lookups.
+roster, which sees a keyed tag of 8 bytes for each viewer.
 
 ### The device limit (rule 11)
 
@@ -198,5 +200,5 @@ unreachable distributor to say whether its devices still run, and P5 gives a fai
 `experiments/key-distributors/model.py` runs symbolic histories with crashes, restored snapshots, concurrent senders and copies of distributors,
 replays, and restarts of three explicit roster nodes. It checks P4 across restarts after restores too.
 
-With all rules, none of 2,000 histories of 250 steps and 10,000 of 10 steps failed. Of 3,000 short histories, 666 violate P4 without rule 10a, 11
-without 10c and 108 without 10d. Without 10b, 1 of 4,000 long ones did. Without rule 11, 883 of 1,000 exceed the device limit.
+With all rules, none of 3,000 histories of 250 steps fails. Each omitted rule fails in some of 2,000: 10a in 419, 10b in 1, 10c in 5,
+10d in 80 and 11 in 1,803.
