@@ -48,7 +48,9 @@ impl FeedScheduler {
 
     /// Returns whether a keyframe like the lowest rendition's newest would leave the audio behind it in time.
     pub(super) fn is_still_affordable(&self, now: Instant, status: &MediaStatus, cache: &Cache) -> bool {
-        if self.requested_layer == 0 || status.is_video_withheld || now < self.next_still_time {
+        // Before a broadcast's last hop, a lost still would cost every viewer the audio in its batch.
+        let is_last_hop_or_call = self.is_selective || cache.is_call;
+        if !is_last_hop_or_call || self.requested_layer == 0 || status.is_video_withheld || now < self.next_still_time {
             return false;
         }
         let keyframe_length = cache.get_keyframe_length(LayerSet::with_rendition(cache.get_lowest_rendition()));
