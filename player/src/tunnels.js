@@ -23,6 +23,7 @@ export const connector = new Connector(probeSite);
 
 /**
  * @typedef {{ send(message: Bytes): void, close(): void }} Tunnel
+ * @typedef {Tunnel & { getPendingCount(): number, shortenQueue(): void }} Session
  * @typedef {{ handleOpened(): void, handleMessage(message: Uint8Array): void, handleClosed(): void }} TunnelListener
  */
 
@@ -52,18 +53,21 @@ export function openTunnel(url, certificateHashes, listener) {
  */
 function openStripedTunnel(url, certificateHashes, listener) {
   const main = openWebTransport(url, certificateHashes, listener);
-  /** @type {Tunnel[]} */
+  /** @type {Session[]} */
   const extraSessions = [];
-  /** @type {Tunnel[]} */
+  /** @type {Session[]} */
   let openSessions = [main];
-  let [sentCount, periodLength, periodEnd, busyPeriodCount, lastBusyTime] = [0, 0, 0, 0, -Infinity];
+  let [periodLength, periodEnd, busyPeriodCount, lastBusyTime] = [0, 0, 0, -Infinity];
   const closeExtraSessions = () => {
     extraSessions.splice(0).forEach((session) => session.close());
     openSessions = [main];
   };
   const addSession = () => {
     const session = openWebTransport(url, certificateHashes, {
-      handleOpened: () => void (extraSessions.includes(session) && openSessions.push(session)),
+      handleOpened() {
+        openSessions.push(session);
+        openSessions.forEach((other) => other.shortenQueue());
+      },
       // The relay asks whether the link has moved to this session. Without an answer, it keeps sending on the main one.
       handleMessage() {},
       // It is not replaced, since failed handshakes delay later ones.
@@ -86,7 +90,12 @@ function openStripedTunnel(url, certificateHashes, listener) {
         }
         [periodLength, periodEnd] = [0, now + STRIPING_PERIOD_MS];
       }
-      openSessions[sentCount++ % openSessions.length]?.send(message);
+      // Sessions take turns, except that one which the browser holds back is passed over.
+      const session = openSessions.reduce((best, other) =>
+        other.getPendingCount() < best.getPendingCount() ? other : best,
+      );
+      openSessions = [...openSessions.filter((other) => other !== session), session];
+      session.send(message);
     },
     close() {
       closeExtraSessions();
@@ -95,7 +104,7 @@ function openStripedTunnel(url, certificateHashes, listener) {
   };
 }
 
-/** @type {typeof openTunnel} */
+/** @type {(...args: Parameters<typeof openTunnel>) => Session} */
 function openWebTransport(url, certificateHashes, listener) {
   /** @type {WebTransport | undefined} */
   let transport;
@@ -139,6 +148,10 @@ function openWebTransport(url, certificateHashes, listener) {
   const request = { url, certificateHashes, handleResult };
   connector.addRequest(request);
   return {
+    getPendingCount: () => pendingCount,
+    // A write completes once the browser's queue has room, so only a short queue shows that the session is behind.
+    shortenQueue: () =>
+      void Object.assign(transport?.datagrams ?? {}, { outgoingHighWaterMark: 1, outgoingMaxBufferedDatagrams: 1 }),
     send(message) {
       if (writer && pendingCount < MAX_OUTGOING_DATAGRAM_COUNT) {
         pendingCount += 1;

@@ -18,7 +18,8 @@ import {
   launchChromium,
   startCallCluster,
 } from "./call-page.js";
-import { BINARY, PLAYER_DIRECTORY, Process, waitUntil } from "./cluster.js";
+import { BINARY, Cluster, PLAYER_DIRECTORY, Process, waitUntil } from "./cluster.js";
+import { ImpairedPath } from "./path.js";
 
 const [sourceBrowser, reporterBrowser] = await Promise.all([launchChromium(SOURCE), launchChromium(REPORTER)]);
 after(() => Promise.all([sourceBrowser.close(), reporterBrowser.close()]));
@@ -154,7 +155,7 @@ test("two pages talk, mute, share, write and send a file, through the loss of th
   assert.equal(await desk.page.isVisible("#chat"), false);
 });
 
-test("the two links of `dev` make a call without UDP", async (context) => {
+test("the two links of `dev` make a call", async (context) => {
   const dev = new Process(BINARY, ["dev", "--json", "--relays", "2", "--player", PLAYER_DIRECTORY], ".");
   context.after(() => dev.stopProcess("SIGINT"));
   await dev.waitForOutput("desk_link");
@@ -193,3 +194,21 @@ test("a page and the command exchange text and files", async (context) => {
   await desk.page.click("summary");
   assert.ok(buffer.equals(await desk.saveFile("memo.pdf")));
 });
+
+for (const lossPercent of [15, 100]) {
+  test(`two pages talk on a network that drops ${lossPercent}% of UDP`, async (context) => {
+    const [cluster, path] = [new Cluster(), Object.assign(new ImpairedPath(), { lossPercent })];
+    context.after(() => cluster.stop());
+    await (lossPercent < 100
+      ? path.startCluster(cluster, 1)
+      : cluster.start(1, (port, scheme) => (scheme === "https" ? cluster.reservePort() : port)));
+    await cluster.startCallSites();
+    const desk = (await CallPage.openDesk(reporterBrowser, cluster)).closeAfter(context);
+    const source = (await CallPage.open(sourceBrowser, await desk.createLink("Ada"))).closeAfter(context);
+    await source.connectCall(desk, "Ada");
+    await Promise.all([source.pressButton("Turn on camera"), desk.pressButton("Turn on camera")]);
+    await Promise.all([source.waitForTone(REPORTER.toneHz), desk.waitForTone(SOURCE.toneHz)]);
+    await Promise.all([source.waitForColors(REPORTER.colors), desk.waitForColors(SOURCE.colors)]);
+    await source.waitForText("#connection", lossPercent < 100 ? "over UDP" : "over TCP");
+  });
+}

@@ -81,6 +81,19 @@ function installProbes() {
   }
 }
 
+/** Runs in a page. Firefox's fake camera has one color, so this replaces it by a picture that fills a bitrate. */
+function installMovingCamera() {
+  const canvas = Object.assign(document.createElement("canvas"), { width: 640, height: 360 });
+  const context = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
+  setInterval(() => {
+    for (let index = 0; index < 12; index++) {
+      context.fillStyle = `hsl(${360 * Math.random()} 70% 50%)`;
+      context.fillRect(640 * Math.random(), 360 * Math.random(), 40, 40);
+    }
+  }, 1000 / 30);
+  navigator.mediaDevices.getUserMedia = async () => canvas.captureStream(30);
+}
+
 /**
  * @param {number[]} values
  * @param {number} share
@@ -111,6 +124,8 @@ try {
   await source.waitForState("ready", "Call the reporter");
   await Promise.all([source.pressButton("Check microphone"), desk.pressButton("Check microphone")]);
   if (options.video) {
+    await source.waitForText("#microphone", "Mute");
+    await source.page.evaluate(options.firefox ? installMovingCamera : () => {});
     await source.pressButton("Turn on camera");
   }
   const dialTime = Date.now();

@@ -49,6 +49,7 @@ export class ChatView {
         form.requestSubmit();
       }
     };
+    addEventListener("beforeunload", (event) => document.querySelector("a.unsaved") && event.preventDefault());
     getElement("attach", HTMLElement).onclick = () => attachment.click();
     attachment.onchange = () => {
       [...(attachment.files ?? [])].forEach((file) => this.#offerFile(file));
@@ -95,7 +96,12 @@ export class ChatView {
         file.progress.remove();
         const link =
           blob &&
-          createElement("a", { className: "button", href: URL.createObjectURL(blob), download: file.name }, "Save");
+          createElement(
+            "a",
+            { className: "button unsaved", href: URL.createObjectURL(blob), download: file.name },
+            "Save",
+          );
+        link?.addEventListener("click", () => link.classList.remove("unsaved"));
         this.#replaceButtons(file.buttons, link);
       }
     }
