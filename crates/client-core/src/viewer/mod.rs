@@ -79,6 +79,8 @@ pub struct ViewerNode {
     reorder_buffer: ReorderBuffer,
     renditions: RenditionTracker,
     keyframe_requests: KeyframeRequests,
+    /// The receiver's `frame_without_keyframe` at the last request.
+    refused_picture_count: u64,
     state: ViewerState,
     events: VecDeque<ViewerEvent>,
 }
@@ -117,6 +119,7 @@ impl ViewerNode {
             reorder_buffer: ReorderBuffer::default(),
             renditions: RenditionTracker::default(),
             keyframe_requests: KeyframeRequests::default(),
+            refused_picture_count: 0,
             state: ViewerState::Connecting,
             events: VecDeque::from([ViewerEvent::State(ViewerState::Connecting)]),
         };

@@ -29,10 +29,22 @@ impl ViewerNode {
         }
     }
 
+    /// Requests a keyframe if the receiver has refused a picture of another rendition. Two relays can send different
+    /// ones, and the relay whose keyframe was not used may remain.
+    fn request_missing_keyframe(&mut self) {
+        if self.renditions.renditions().len() > 1 {
+            let count = self.receiver.counters().get("frame_without_keyframe");
+            if std::mem::replace(&mut self.refused_picture_count, count) < count {
+                self.keyframe_requests.record_request();
+            }
+        }
+    }
+
     pub(super) fn process_receiver_output(&mut self, now: Now) {
         self.send_signals(now);
         self.update_relay();
         self.update_max_rendition();
+        self.request_missing_keyframe();
         while let Some(event) = self.receiver.poll_event() {
             match event {
                 _ if self.has_ended() => {}
