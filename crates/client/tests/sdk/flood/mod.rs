@@ -81,7 +81,10 @@ async fn publisher_answers_no_link_handshake() {
 async fn handshakes_of_one_ticket_hold_at_most_16_sessions() {
     let traffic = Traffic::ViewerHandshake { link_count: 2, ticket_count: 1 };
     let (broadcast, outcome) = run_checked_flood(traffic, Target::Relay, 500.0).await;
-    assert!((16..=16 + VIEWER_COUNT + 1).contains(&outcome.max_unconfirmed_count), "{}", outcome.max_unconfirmed_count);
+    let counters =
+        [broadcast.cluster.relays[0].get_stats().counters, broadcast.publisher.get_counters().await.unwrap()];
+    let count = outcome.max_unconfirmed_count;
+    assert!((16..=16 + VIEWER_COUNT + 1).contains(&count), "{count} sessions, {:?}, {counters:?}", outcome.totals);
     assert!(broadcast.cluster.relays[0].get_stats().counters.get("message_rate_exceeded") > 0);
     assert!(broadcast.publisher.get_counters().await.unwrap().get("unconfirmed_sessions_full") > 0);
 }
