@@ -20,8 +20,8 @@ import { ImpairedPath } from "./path.js";
 const WARM_UP_MS = 12_000;
 const AUDIO_DEADLINE_MS = 400;
 const PACKET_DURATION_MS = 20;
-/** As in WebRTC's statistics, a picture is frozen if it stays this much longer than the mean, and three times as long. */
-const FREEZE_MARGIN_MS = 150;
+/** A picture that stays this long is frozen. WebRTC's statistics have about this bound at 20 to 30 pictures a second. */
+const FREEZE_MS = 200;
 
 const { values: options } = parseArgs({
   options: {
@@ -180,9 +180,7 @@ try {
     .filter(Number.isFinite);
   const pictureIntervals = listIntervals([start, ...selectRecords(received, "shown").map(([, time]) => time), end]);
   const meanInterval = (end - start) / pictureIntervals.length;
-  const freezes = pictureIntervals.filter(
-    (interval) => interval >= Math.max(3 * meanInterval, meanInterval + FREEZE_MARGIN_MS),
-  );
+  const freezes = pictureIntervals.filter((interval) => interval >= FREEZE_MS);
   const sum = (/** @type {number[]} */ values) => values.reduce((total, value) => total + value, 0);
   const formatPercent = (/** @type {number} */ share) => Number((100 * share).toFixed(2));
   const getKbps = (/** @type {number} */ length) => Math.round((8 * length) / (end - start));

@@ -12,6 +12,9 @@ const MIN_KEYFRAME_INTERVAL_MS = 500;
 /** Some encoders restart with each configuration, so a higher bitrate applies only from this factor on. */
 const MIN_INCREASE_RATIO = 1.2;
 const MAX_QUEUED_COUNT = 2;
+/** The audio waits behind a keyframe, so a camera's picture is halved until one takes at most this long at the bitrate. */
+const MAX_KEYFRAME_DURATION_S = 0.4;
+const MAX_HALVING_COUNT = 4;
 /** An encoder exceeds its bitrate for pictures that it cannot compress further. This much excess, as of a keyframe, is allowed. */
 const MAX_EXCESS_MS = 250;
 
@@ -38,11 +41,15 @@ const LADDERS = {
  * @param {number} bitrate
  * @param {number} width
  * @param {number} height
+ * @param {number} keyframeBitsPerPixel
  * @returns {VideoEncoderConfig}
  */
-export function createVideoConfig(content, bitrate, width, height) {
+function createVideoConfig(content, bitrate, width, height, keyframeBitsPerPixel) {
   const { maxPixelCount = 0, framerate } = LADDERS[content].findLast(({ minBitrate }) => bitrate >= minBitrate) ?? {};
-  const scale = Math.min(1, Math.sqrt(maxPixelCount / (width * height)));
+  const excess =
+    content === "camera" ? (keyframeBitsPerPixel * maxPixelCount) / (bitrate * MAX_KEYFRAME_DURATION_S) : 1;
+  const halvingCount = Math.min(Math.ceil(Math.log2(Math.max(excess, 1))), MAX_HALVING_COUNT);
+  const scale = Math.min(1, Math.sqrt(maxPixelCount / 2 ** halvingCount / (width * height)));
   const scaleLength = (/** @type {number} */ length) => Math.max(16, 2 * Math.round((length * scale) / 2));
   const size = { width: scaleLength(width), height: scaleLength(height) };
   return { codec: CODEC, ...size, bitrate, framerate, latencyMode: "realtime", avc: { format: "annexb" } };
@@ -57,6 +64,7 @@ export class PictureEncoder {
   #lastTimestampUs = -Infinity;
   /** When the output so far would have left at the bitrate. */
   #drainTime = 0;
+  #keyframeBitsPerPixel = 0;
   #content;
   #encoder;
 
@@ -70,6 +78,11 @@ export class PictureEncoder {
     this.#encoder = new VideoEncoder({
       output: (chunk) => {
         this.#drainTime = Math.max(this.#drainTime, performance.now()) + (8000 * chunk.byteLength) / this.#bitrate;
+        if (chunk.type === "key" && this.config) {
+          // The maximum keeps the size from alternating, since a smaller picture has more bits for each pixel.
+          const bitsPerPixel = (8 * chunk.byteLength) / (this.config.width * this.config.height);
+          this.#keyframeBitsPerPixel = Math.max(this.#keyframeBitsPerPixel, bitsPerPixel);
+        }
         handlePicture(chunk.timestamp, chunk.type === "key", copyChunk(chunk));
       },
       error: handleFailure,
@@ -104,7 +117,13 @@ export class PictureEncoder {
     if (this.#encoder.state === "closed") {
       return;
     }
-    const config = createVideoConfig(this.#content, this.#bitrate, frame.displayWidth, frame.displayHeight);
+    const config = createVideoConfig(
+      this.#content,
+      this.#bitrate,
+      frame.displayWidth,
+      frame.displayHeight,
+      this.#keyframeBitsPerPixel,
+    );
     const isResized = config.width !== this.config?.width || config.height !== this.config.height;
     if (JSON.stringify(config) !== JSON.stringify(this.config)) {
       this.#encoder.configure((this.config = config));
