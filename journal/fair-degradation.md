@@ -1,46 +1,79 @@
-# Sharing a shortage by rendition (unfinished)
+# Sharing a shortage fairly
 
-A model developer wrote `experiments/fair-budget.patch` against `a36729a`. It is not applied, because it has had one measurement and no run of the fault tests.
+A model developer did this work. Unless stated, each figure is one simulated run, so small differences are noise.
 
 ## The problem
 
-In the simulator, four zones of three relays serve 1,200 viewers and 40 calls, with renditions of 100, 450 and 1,200 kbit/s. Each relay may send 260 Mbit/s,
-and each zone's link carries 70. One zone loses two relays for 20 s, during a surge. The survivor could carry the lowest rendition for all its viewers,
-but over a hundred of them lose their video, for up to 40 s.
+Four zones of three relays serve 1,200 viewers and 40 calls, with renditions of 100, 450 and 1,200 kbit/s. Each relay may send 260 Mbit/s, and each zone's link
+carries 70. One zone loses two relays during a surge. The survivor could carry the lowest rendition for everyone, but over a hundred viewers lost their video for 25 to 40 s.
+The egress budget served links by age, each with the highest layer that fitted. With CPU time as the limit, a thread refused and shed viewers whose audio fitted,
+by four viewer limits and five shedding rules.
 
-A trace at a third of that size shows that the zone's link is not the main cause. The survivor has 98 viewers within a second or two, and keeps about 100.
-Its egress budget is congested from then on, and 15% of the whole audience is frozen until the other relays return. The budget serves links in order of age,
-and gives each the highest layer that fits. So the oldest keep the top rendition, and nothing remains for the newest.
+## Egress
 
-## The patch
+The budget now gives no viewer a rendition until all have the one below, across workers too. That alone cut the slowest video to 2.0 to 4.5 s on four seeds. Three faults followed:
 
-- No viewer gets a rendition until all have the one below, across a relay's workers too.
-- The budget is a cap. A rendition continues until the lower one's keyframe, and returns without a probe.
-- A new feed is charged against the spare rate at once, and starts at the lowest video instead of audio.
-- Viewers of other zones have their own budget, which needs no configured rate. It starts at the lowest video, grows slowly, and yields to a queue of 40 ms.
+| Fault | Fix |
+| --- | --- |
+| Each of 32 workers saw the whole limit as spare, and a crowd queued for 2 s | A new feed is charged against all workers at once |
+| That queue also held the links to the publisher and to siblings, which fell silent | Only viewers wait for the limit |
+| A learned budget returned video without a probe. Video starts only at a keyframe, so the budget had grown too far by then: 3.06 s without a frame on 1 seed of 20 | Only a known limit returns a layer without a probe |
+
+## CPU time
+
+The utilization does not show a thread's capacity: the send interval holds it at 75%, and a keyframe or a burst of joins takes it to 100%. The controller counts operations
+instead, and divides by the busy time. That speed is a property of the machine. It replaced `Headroom`, `JoinBurst`, the learned CPU limit and the suspension of video.
+
+Failed attempts, with 1,200 joiners at a thread that has time for the video of 175 (900 at a slower one in the first row):
+
+| Attempt | Result |
+| --- | --- |
+| A handshake in each turn, and a least speed of 1% of a core | Nobody played. Late viewers ping, which made the thread slower than that floor |
+| 40% of the thread for handshakes, whatever the base load | 340 to 480 played, and 293 were shed |
+| Four handshakes whenever no timer is due | The socket overflowed and the stream stalled. Unread input now counts as due work |
+| 80% for handshakes | Collapse: 72 to 85% of the audio |
+| Telling all links that the path is overloaded while batches are late | Faster resumptions, but a lasting delay of 900 ms, and 1.4% less audio after a pause |
+| Counting the datagrams of joins as the viewers' cost | The speed fell to 40% during a failover, and the lowest video stopped although it took 5% of the thread |
+| One limit for all video | Feeds that arrived between two updates got none. The lowest video has its own limit now |
+
+The kept rule gives joins what the base load leaves, up to 60%, and a quarter of that while the thread is behind. About 650 of that crowd then play with all their audio, and none is shed.
+
+| Case | Before | After |
+| --- | --- | --- |
+| 600 viewers at a thread with video for 350 | About 355 play | All play, and at least 180 have video |
+| The same while the host takes 40% of the CPU | Under 105 play | All play, on 3 seeds |
+| Real processes: 900 viewers at a relay with an eighth of a core | Not run | All play, with all audio. Joins take up to 15 s |
+
+**Cost.** With one rendition, fewer viewers have video than before, because the others' audio takes its time. A review proposed a reserve of one relay in each zone. That would
+refuse a third of the listeners that fit three relays. Video is the reserve instead, and only the last tenth of the audio's capacity is kept for failovers.
+
+## The zone's link
+
+Its rate is unknown. A zone of 200 viewers dies, and they resume at two relays of another, with one rendition of 1,200 kbit/s:
+
+| Remote viewers start with | Link of 50 Mbit/s: resumptions over 3 s; audio delivered | Wide link: slowest video |
+| --- | --- | --- |
+| Video | 173; 97.9% | 2.1 s, with 70 viewers |
+| Audio, then video within 1.25 s | 47; 98.5% | 2.5 s |
+| The same, with less redundancy at first | 0; 98.6%, as the video then overflows | 3.3 s |
+| The same, unless the audio's backlog causes a queue (kept) | 1 and 14 on two seeds; 99.9% | As in the second row; not rerun |
+
+The audio's backlog is the probe: its mean queue delay was 23 to 41 ms on the narrow link, and 1 ms on the wide one. Three feeds in each update still start with video, so that
+small groups resume without a keyframe. One instead of three gave 0 late resumptions instead of 14, but its effect on random schedules is not measured. Probing with padding filled the link as video did.
+The votes of remote viewers no longer lower the budget of local ones.
+
+## Resumption tokens
+
+Each link got its own tokens, so a ticket holder could collect any number. A token's ID now derives from the ticket's key and the pair of relays. An ID without the issuer would
+bound a holder to one token, but any relay that knows a ticket could then recognize it on the wire. Instead a token is good for eight proofs in 30 s.
+An observer can now see that two devices of one ticket resume between the same relays within ten minutes.
 
 ## Results
 
-The control is `beef03f`, whose relay, session and transport code equals that of `a36729a`. The seeds start at 901. Each cell is the range over the seeds.
-The four changes were measured only together.
-
-| Scenario | Figure | Control | Patch |
-| --- | --- | --- | --- |
-| The one above, 4 seeds | Slowest resumption of the video | 24.6 to 40 s | 2.0 to 4.5 s |
-| | Such resumptions over 3 s | 127 to 148 | 0 to 32 |
-| | Frozen | 6.9 to 10.2% | 0.4 to 1.3% |
-| `dead-zone`, 6 seeds | Slowest resumption | 7.4 to 9.1 s | 3.6 to 5.1 s |
-| | Slowest join | 8.6 to 10.2 s | 1.1 to 3.1 s |
-| `paused-zone`, 6 seeds | Slowest join | 4.9 to 11.1 s | 4.9 to 9.9 s |
-| `full-zone-survivor`, 6 seeds | Frozen | 25 to 42% | 25 to 42% |
-
-**All 22 runs still miss P5.** The patch gains nothing in the last two scenarios. A guess, not traced: their zone links are limited in datagrams, and a
-remote viewer's vote counts only if its trains show a small share of the bottleneck.
+RESULTS
 
 ## What is left
 
-- Trace the remaining late video, and measure each change alone, on random schedules and with the fault tests.
-- CPU time is not covered. The patch has `Endpoint::set_max_video_rate`, which nothing calls yet. The untried plan is one capacity for each thread, in bytes per
-  second, of which each viewer's audio costs a fixed amount. Video gets the remainder, and viewers are refused only when none remains. That would replace
-  `Headroom`, the suspension of video and the shedding rules. `full_relay_keeps_its_viewers_through_keyframes` expects the opposite policy: video for those admitted.
-- No room is reserved for failovers, and the balancer still moves viewers to other zones although the lowest video fits.
+- With 11 remote viewers at each relay (`dead-zone`), the first three of each fill the link, and audio resumes after 4 s. After `paused-zone`, the tree's own link stays 3 s behind.
+- After an overflow, the video of remote viewers needs over 10 s to return, unless they move home. A learned budget also outlasts 11 s of 50% loss by 7 s.
+- The code did not shrink. The relay's part has 1,390 lines and 43 constants, against 1,437 and 51, and the budget grew from 432 and 17 to 816 and 29. Calls and small streams still have their own rules.
