@@ -177,6 +177,17 @@ fn viewer_that_resumes_at_a_saturated_worker_needs_no_probe_before_the_next_keyf
     assert!(accepted[0].video.is_none() && accepted.last().unwrap().video.is_some(), "{accepted:?}");
 }
 
+/// A relay starts a joiner so if its cached keyframe is outdated, as during the backfill of a worker's first viewer.
+#[test]
+fn joiner_that_starts_at_the_newest_bundle_gets_one_picture_while_video_is_withheld() {
+    let mut broadcast = Broadcast::join(create_profile(0.0, 20.0), 1, &LADDER[2..], 2000, 500);
+    play_limited(&mut broadcast, 0.0, 3000);
+    let Broadcast { pair, fanout, .. } = &mut broadcast;
+    fanout.subscribe_viewer(pair.now.instant, pair.server_link, Start::Recent(0), RenditionRequest::default());
+    let accepted = play_limited(&mut broadcast, 0.0, 5000);
+    assert_eq!(accepted.iter().filter(|bundle| bundle.video.is_some()).count(), 1);
+}
+
 #[test]
 fn joiner_gets_no_delta_frames_while_no_keyframe_is_cached() {
     let accepted = Broadcast::join(create_profile(0.0, 40.0), 1, &LADDER[2..], 12_000, 10_000).play(3000);

@@ -152,7 +152,7 @@ impl FeedScheduler {
             is_picture_missing: true,
             has_room_for_still: false,
             picture_deadline: match (request, start) {
-                (None, Start::Recent(_)) | (Some(_), Start::Keyframe) => Instant::MAX,
+                (_, Start::Recent(_)) | (Some(_), Start::Keyframe) => Instant::MAX,
                 _ => Instant::ZERO,
             },
         }
