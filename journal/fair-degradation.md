@@ -11,13 +11,14 @@ by four viewer limits and five shedding rules.
 
 ## Egress
 
-The budget now gives no viewer a rendition until all have the one below, across workers too. That alone cut the slowest video to 2.0 to 4.5 s on four seeds. Three faults followed:
+The budget now gives no viewer a rendition until all have the one below, across workers too. That alone cut the slowest video to 2.0 to 4.5 s on four seeds. Four faults followed:
 
 | Fault | Fix |
 | --- | --- |
 | Each of 32 workers saw the whole limit as spare, and a crowd queued for 2 s | A new feed is charged against all workers at once |
 | That queue also held the links to the publisher and to siblings, which fell silent | Only viewers wait for the limit |
 | A learned budget returned video without a probe. Video starts only at a keyframe, so the budget had grown too far by then: 3.06 s without a frame on 1 seed of 20 | Only a known limit returns a layer without a probe |
+| A worker's first viewer could start without a keyframe, and then got none while video was withheld: 2 seeds of 40 | It gets the next one |
 
 ## CPU time
 
@@ -41,7 +42,7 @@ The kept rule gives joins what the base load leaves, up to 60%, and a quarter of
 | Case | Before | After |
 | --- | --- | --- |
 | 600 viewers at a thread with video for 350 | About 355 play | All play, and at least 180 have video |
-| The same while the host takes 40% of the CPU | Under 105 play | All play, on 3 seeds |
+| The same while the host takes 40% of the CPU | Under 105 play, on some seed | All play, on 3 seeds |
 | Real processes: 900 viewers at a relay with an eighth of a core | Not run | All play, with all audio. Joins take up to 15 s |
 
 **Cost.** With one rendition, fewer viewers have video than before, because the others' audio takes its time. A review proposed a reserve of one relay in each zone. That would
@@ -67,10 +68,6 @@ The votes of remote viewers no longer lower the budget of local ones.
 Each link got its own tokens, so a ticket holder could collect any number. A token's ID now derives from the ticket's key and the pair of relays. An ID without the issuer would
 bound a holder to one token, but any relay that knows a ticket could then recognize it on the wire. Instead a token is good for eight proofs in 30 s.
 An observer can now see that two devices of one ticket resume between the same relays within ten minutes.
-
-## Results
-
-RESULTS
 
 ## What is left
 
