@@ -47,3 +47,6 @@ A model tester of the fix found that the slow growth also followed a stall of 1.
 **Open.** Behind a bucket of many packets the link's own rate is too high, and the event grows until the shaper overflows again. With
 real processes, 497 to 536 of 750 pictures arrive in 30 s. `large_keyframes_at_the_reported_rate_fit_a_token_bucket` is expected to
 fail.
+
+**A plateau.** Once video returned sooner after a congestion, one seed's event reached 518 of 500 kbit/s behind the 16 kB bucket. The growth now slows to a quarter
+from 6.5 to 15 s after a low rate, where it passes the bottleneck. A plateau from 5 to 14 s ended too soon (510 kbit/s). The cost is about 6 s more after a bottleneck has ended.

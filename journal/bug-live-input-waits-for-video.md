@@ -22,3 +22,5 @@ but then nothing bounds the delay of audio that exceeds the link, so that attemp
 
 **Open, without an attempt or a test of its own.** A model tester of this fix measured 4 to 57% of lost audio behind `tbf` with a bucket of 64 kB at 0.5 to 2 Mbit/s, and 6 to 7% with 3 kB at 500 kbit/s.
 Up to 420 of 2,000 synthetic frames were then in no counter, because that source skips its own backlog.
+
+**Later.** [The feed scheduler](feed-scheduler.md) lets live input wait only for layer 0, and the test at 200 kbit/s passes.

@@ -21,7 +21,7 @@ limit. None is lost. The test passed when reliable data was written and failed a
 The drivers hold all live input while the node's backlog exceeds 500 ms, and drop it at an age of 300 ms. The testbed's call parties bypassed that rule.
 With it, `a_first_picture_costs_no_audio_on_a_link_below_the_video_rate` failed on 20 of 20 seeds, with as little as 94.0% of the audio, and
 `call_audio_returns_after_both_links_were_limited_to_60_kbps` failed too. So real calls lose audio that the simulator delivers. The parties bypass the rule
-again, as they did when those bounds were set. Next: exempt audio from a backlog of video, and then give `Party` a `LiveInput`, as the publisher has.
+again, as they did when those bounds were set. [The feed scheduler](feed-scheduler.md) has since exempted live input from a backlog of video, and `Party` has a `LiveInput`.
 
 ## Sweeps
 

@@ -23,4 +23,11 @@ of 24 (8 seeds, and frames of 1, 4 and 16 kB):
 
 A wrong guess was that the standby relay's copy takes the capacity: with one relay, 23, 18 and 8 runs lost frames.
 
-**Open.** A cap alone does not help, and why is not traced. `blocking_input_loses_no_frame_to_a_policer_of_128_kbps_or_less` is expected to fail.
+**Cause.** A cap alone did not help for two reasons. Loss was counted in packets, and the policer passes the short ones, so samples showed about 25% while most
+bytes were dropped. And the floor that protects layer 0 follows a file's own rate, so it undid every decrease.
+
+**Fix.** A link whose source waits counts bytes. After two periods in which under 55% of them arrive, it takes the rate that passed, and has no floor from then on.
+None of 96 simulated runs lost a frame (64 to 160 kbit/s, 8 seeds, three frame lengths). A first version also counted what was sent before
+its own decrease, and so lowered the rate twice; the 96 runs predate that correction. Real processes were not measured again.
+
+**Test.** `blocking_input_loses_no_frame_to_a_policer_of_128_kbps_or_less`.

@@ -1,7 +1,7 @@
-# The feed scheduler: where video waits, and the first attempts
+# The feed scheduler
 
-Media policy is spread over `transport/src/congestion/layers.rs`, `Controller::limit_audio_queue`, `session/src/fanout/feed/` and the
-call sender. The plan is one `FeedScheduler` in `session`. It is **not built**, and none of the changes below is in the product.
+Media policy was spread over the drivers, `transport/src/congestion/layers.rs`, `session/src/fanout/feed/` and the call sender. It is now in
+`FeedScheduler`, except for the choice of a link's highest layer and its probes. All figures are simulated. The first two sections predate the scheduler.
 
 ## The misses
 
@@ -49,18 +49,69 @@ sweep, also together. The guess that keyframes and probe timers cause most of th
 
 Not measured: the bitrate of the extra keyframes, the cost of failed probes to audio, and the named scenarios.
 
-## Design of the remaining steps
+## What the traces showed
 
-Each step is measured by itself, on 2,000 fresh schedules.
+About 30 misses of seeds from 920000000 were traced with `blindrelay_transport=trace`, which logs every sample.
 
-1. **Move the choice of layer, unchanged.** `transport` reports a `PathEstimate` (rate, burst length, loss, queue delay, and what last
-   lowered the rate), and takes a demand and a padding rate. `LayerSelector` moves into `Feed`, and the egress budget becomes a layer cap
-   that the relay sets. The selector must still run at each report, so that equal history digests prove the move.
-2. **Make the states explicit:** `AudioOnly { sustained_layer, probe_time }`, `Probing { layer }`, `AwaitingKeyframe { layer }` and
-   `Playing { layer }`. They replace `max_layer`, `allowed_layer`, `has_lowered` and `hold`. Only `AwaitingKeyframe` requests a keyframe.
-3. **Return to the sustained layer.** A probe for that layer needs no headroom beyond the demand, and a cap that an outage caused ends
-   with the outage.
-4. **Give each bundle an expiry for each track.** A feed sends a bundle only if the queue delay plus its transmission ends before that
-   expiry, and sends video only if all audio behind it still meets its own. Frames are omitted but never reordered, so P4's order stays
-   the sender's. This replaces `skip_late_bundles`, `skip_audio_between_data`, `follow_join` and `limit_audio_queue`.
-5. **Fit repair to the rate.** Redundancy gets what the path's rate leaves after the audio and its backlog.
+| Cause | Change |
+| --- | --- |
+| The layer was back, and the keyframe came up to 2 s later. Each hop refused requests within 2.2 s of a keyframe, and a call's relay made none | Requests from 0.5 s on, four in a burst and one in 10 s for a broadcast. A call's relay and its own feed request too |
+| 224 kbit/s of media on 350 with 20% loss need 339 with headers and repair, so no probe can succeed | Stills. Lowering the probe's headroom would not have helped |
+| A resumption's backlog of 50 kB took 2 s at 29 kB/s, and the controller ignored it because it predated the feed | The video's backlog expires, and the link keeps its layer |
+| The drivers dropped audio while video waited | Live input waits only for layer 0 |
+| Two relays sent different renditions, and the wrong one remained | The viewer requests a keyframe. Four of six such schedules had fewer undecoded frames, and two of them passed |
+
+| Build, on 600 schedules from 920000000 | Misses |
+| --- | --- |
+| Control | 66 |
+| Live input, early keyframes and stills | 54 |
+| Also the video's expiry | 54 |
+
+The traced schedules are among these, and the first three changes were not measured apart. The expiry has no proven gain on this measure;
+its test shows the case that it shortens. FRESH
+
+A live publisher with 1.9 Mbit/s of video, six seeds each. The audio that its viewer gets, and that audio's p99 delay:
+
+| Uplink | Before | After |
+| --- | --- | --- |
+| 200 kbit/s | 99.8%, 1,024 ms | 100%, 480 ms |
+| 500 kbit/s, queue of 2 s | 83.7%, 2,393 ms | 100%, 413 ms |
+| 500 kbit/s, policer of 64 kB | 100%, 1,702 ms | 100%, 423 ms |
+| 500 kbit/s, policer of 3 kB | 100%, 2,518 ms | 100%, 335 ms |
+| 1,500 kbit/s, policer of 64 kB | 100%, 1,154 ms | 100%, 504 ms; 97.6% on one of 20 seeds |
+
+A publisher whose link has omitted the video now probes a new relay first. Without that, it lost 15 of 1,000 audio frames at 200 kbit/s. It costs about
+1 s of video when the old relay was the bottleneck. TCP and kernel shapers were not measured again.
+
+## Stills cost audio three times
+
+| First version | Effect | Change |
+| --- | --- | --- |
+| 0.5 s in calls too | `call-links`: the audio's p99 delay rose from 369 to 636 ms | 0.25 s, and none just after a step down. 348 ms on 20 seeds |
+| At the pacing rate, which a probe inflates behind a policer | `audio-fallback`: from 266 to 748 ms there | The rate of the last bottleneck, plus the send interval: 606 ms. What passed the policer's last overflow: 420 ms |
+| On every hop | Behind a policer, a publisher lost 1.4% of its audio | None before a broadcast's last hop |
+
+Stills still raise that delay on the 600 kbit/s links of `audio-fallback`, from 278 to 398 ms.
+
+## Failed attempts on `narrow-failover`
+
+The guess that its repair is too large for the link was wrong: less redundancy is worse. Resumptions over 3 s on six seeds, in three builds:
+
+| Variant | Control | Variant |
+| --- | --- | --- |
+| Redundancy leaves room for the backlog | 9 | 13 |
+| That, and half of the rate instead of 75% | 9 | 28 |
+| That, without the half, and no split batches | 9 | 28 |
+| Batches of eight symbols instead of four | 15 | 15 |
+| 95% of the rate | 15 | 12 |
+| A send interval of 100 ms | 15 | 15 |
+| A viewer's audio expires after 1.2 s (`experiments/viewer-audio-expiry.patch`) | 15 | 7, with 97.3% delivered instead of 99.85% |
+| The same after 0.8 s | 15 | 5, with 95.7% |
+
+In two of three traces the viewer was already 2 to 3 s behind when the relay died. A second subscription had overflowed its link, which left a loss
+estimate of 25% and a rate of 11 of 18.75 kB/s, with which 6 kB/s of audio never catch up. Next: let such a link return to its train rate sooner.
+
+## Left as it was
+
+`LayerSelector` and its padding probes stay in `transport`, because the egress budget caps layers there, and no trace blamed the choice itself.
+Few of the remaining misses are the scheduler's alone: most wait for a relay, an admission or a key.
