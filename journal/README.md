@@ -13,7 +13,7 @@ of its time, and its figures are not updated. The [docs](../README.md#documentat
 | [lapsed-keys](lapsed-keys.md) | When a key may be used, also after a restored snapshot |
 | [clock-rates](clock-rates.md) | The freshness window when clocks run fast or slow |
 | [publisher-uplink](publisher-uplink.md) | The bundle interval and the renditions on the publisher's link |
-| [feed-scheduler](feed-scheduler.md) | Where video waits after a fault, four attempts, and the design of one scheduler |
+| [feed-scheduler](feed-scheduler.md) | Priorities, expiry, stills and early keyframes, and the attempts that failed |
 
 ## Roster and administration
 
@@ -139,7 +139,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-drain-loses-distant-frames](bug-drain-loses-distant-frames.md) | A drained relay lost a distant call party's frames |
 | [bug-expired-manifest-alerts](bug-expired-manifest-alerts.md) | An expired manifest was reported as an outage of the nodes |
 | [bug-file-on-narrow-link](bug-file-on-narrow-link.md) | A file lost frames on a narrow or distant link |
-| [bug-publish-behind-policer](bug-publish-behind-policer.md) | `publish` cannot deliver a file through a narrow policer |
+| [bug-publish-behind-policer](bug-publish-behind-policer.md) | `publish` could not deliver a file through a narrow policer |
 | [bug-fork-replaces-manifest](bug-fork-replaces-manifest.md) | A fork replaced a confirmed manifest |
 | [bug-fuse-directories](bug-fuse-directories.md) | On FUSE, a remount was a data loss, and gocryptfs took no file |
 | [bug-gap-issues-in-recovery](bug-gap-issues-in-recovery.md) | The recovery kept a removed member after two losses, and voided a readmission |

@@ -1,4 +1,4 @@
-# `publish` cannot deliver a file through a narrow policer
+# `publish` could not deliver a file through a narrow policer
 
 [A file loses frames](bug-file-on-narrow-link.md) behind a policer of 128 kbit/s or less. The loss is never silent. With real processes, an nftables
 limit and 40 frames of 4,000 bytes, three runs each gave:

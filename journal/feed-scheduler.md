@@ -68,7 +68,14 @@ About 30 misses of seeds from 920000000 were traced with `blindrelay_transport=t
 | Also the video's expiry | 54 |
 
 The traced schedules are among these, and the first three changes were not measured apart. The expiry has no proven gain on this measure;
-its test shows the case that it shortens. FRESH
+its test shows the case that it shortens.
+
+On 300 fresh schedules from 930000000, the control misses 33. With the scheduler, the new selector and the admission controller, two builds
+a few commits apart miss 17 and 24, so the goal of 1% is far. Of 200 with zones and renditions (from 2000000100000), 24 miss, nine of them
+only by undecoded frames. On 20 seeds from 200, `call-links` passes 20 times, `far-links` 15 times (four waits for a picture, one for any frame;
+not traced), and `narrow-failover` never: 45 resumptions take over 3 s.
+
+On a real relay thread with 300 viewers, the fan-out and the scheduler take 2.8 and 3.1% of the samples, against 2.3% twice before.
 
 A live publisher with 1.9 Mbit/s of video, six seeds each. The audio that its viewer gets, and that audio's p99 delay:
 
