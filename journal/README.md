@@ -91,6 +91,7 @@ of its time, and its figures are not updated. The [docs](../README.md#documentat
 | [udp-input](udp-input.md) | Bursts of UDP input |
 | [declared-input](declared-input.md) | Why a call's input is declared, and its encoder starts at the answer |
 | [reply-addresses](reply-addresses.md) | Replies on hosts with several addresses |
+| [narrow-calls](narrow-calls.md) | How a call's audio and its repair fit a narrow or lossy link |
 | [reliable-call-data](reliable-call-data.md) | How a call's data and files arrive whole, beside live audio |
 
 ## Testing
@@ -361,7 +362,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-call-input-open-loop](bug-call-input-open-loop.md) | A call lost input that could have waited |
 | [bug-narrow-call-after-outage](bug-narrow-call-after-outage.md) | An audio call on a narrow link stayed silent after an outage (partly open) |
 | [bug-download-displaces-call-audio](bug-download-displaces-call-audio.md) | A narrow audio call yielded its rate to a TCP download |
-| [bug-call-link-rate-understated](bug-call-link-rate-understated.md) | A call failed at the documented 80 kbit/s (open) |
+| [bug-call-link-rate-understated](bug-call-link-rate-understated.md) | A call failed at the documented 80 kbit/s |
 | [bug-call-data-collapses-audio](bug-call-data-collapses-audio.md) | Data frames in a call harmed its live audio |
 | [bug-live-input-sealed-late](bug-live-input-sealed-late.md) | A paused call party output stale frames |
 | [bug-live-input-waits-for-video](bug-live-input-waits-for-video.md) | A live publisher dropped audio to wait for its video (partly open) |

@@ -1,4 +1,4 @@
-# A call failed at the documented link rate of 80 kbit/s (open)
+# A call failed at the documented link rate of 80 kbit/s
 
 **Found by** a tester of calls, with `--video-kbps 0` behind `tbf` with a queue of 200 ms.
 
@@ -9,5 +9,6 @@ at 96, and all of it in three calls of five at 104.
 
 **Fix.** None restores the figure: [draining the queue](bug-narrow-call-after-outage.md) changes nothing at 80 kbit/s, and less padding
 would reveal frame sizes. The documentation now states 112 kbit/s, at which five of five calls delivered everything.
+Later, [a compact packet and repair within the path's rate](narrow-calls.md) made it fit.
 
-**Test.** `audio_arrives_at_80_kbps` in `crates/client/tests/calls/narrow_links.rs` is expected to fail.
+**Test.** `audio_arrives_at_80_kbps` in `crates/client/tests/calls/narrow_links.rs` failed without the later fix.

@@ -1,5 +1,7 @@
 # A narrow audio call yielded its rate to a TCP download
 
+[narrow-calls](narrow-calls.md) has replaced this fix: a link now drains only a queue of its own packets.
+
 **Found by** a model tester of [the fix for silence after an outage](bug-narrow-call-after-outage.md), with a CUBIC download of 30 s beside
 each of ten audio calls behind `tbf` at 128 or 160 kbit/s and a queue of 800 ms.
 

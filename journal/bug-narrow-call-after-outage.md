@@ -1,5 +1,7 @@
 # An audio call on a narrow link stayed silent after an outage (partly open)
 
+[narrow-calls](narrow-calls.md) has replaced this fix and its figures. The last test below is still expected to fail.
+
 **Found by** a tester of calls, with `call dial --video-kbps 0` behind `tbf` at 128 kbit/s and a queue of 1 s in each direction.
 
 **Symptom.** From 10 to 20 s after an outage of 3 s, 14 of 15 calls delivered at most 17% of their audio. Three of ten were still

@@ -13,7 +13,7 @@ is slow, such as a browser, does not offer it.
 | --- | --- |
 | 0; 1 to 3 | AES-128-GCM-SIV; reserved for ciphers |
 | 4 | Keyframe requests |
-| 5, 6 | Reserved for compact call audio and for questions |
+| 5, 6 | Unused; reserved for questions |
 
 Against a binary of 0.3.0, in both directions, only viewers reported the version refusal; calls use the same code. Publishers and
 administrators said that no node answered. The endpoint now logs a warning with both versions, which covers every role of this release.
@@ -52,19 +52,6 @@ It becomes `(type: u8, value: bytes)*`, ended by type 0, which is the padding.
 **Timed text** is extension 1: `cue ID: varint, start_us: varint, duration_ms: varint, language: bytes, text: bytes`, with a WebVTT cue's
 text of up to 1,024 bytes. It travels in the next audio frame, or in an empty data frame if there is no audio, and is repeated each second
 while it is shown. A fourth track was rejected: relays would see the cues' times, and each would have to know it before any publisher sent it.
-
-**Compact call audio** needs bit 5 on both links, and extension 2 (`sealed length: varint, codec parameters: bytes`) from both parties.
-A relay that lacks the bit on the other link says so in a bool appended to Bridged. It uses body type 7:
-
-```text
-Body   = 0 Audio: count: u8, count × Packet, newest first, all of one length
-       | 1 Request: index: u8, mask: [2] of the 16 packets before it
-Packet = index: u8, KID mod 256: u8, CTR mod 65536: [2], timestamp_ms mod 65536: [2], ciphertext, tag: [16]
-Plain  = presentation time in ms mod 65536: [2], echo: [2], payload padded to the agreed length
-```
-
-`index` counts audio packets, so that a hop can request a lost one. The receiver expands the three truncated fields to the nearest
-values, and opens the packet as an SFrame. With 160 bytes of Opus, an IPv4 packet has 246 bytes instead of 490, and each repeat adds 186.
 
 **Questions** need bit 6. They are sealed end to end, and routed like Request and Reply on the background flow.
 
