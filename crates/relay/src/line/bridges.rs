@@ -20,6 +20,7 @@ const STATUS_REPEAT_INTERVAL: Duration = Duration::from_secs(5);
 const RATE_TOLERANCE: f64 = 0.1;
 /// Media that resumes after this long starts anew.
 const PAUSE_DURATION: Duration = Duration::from_secs(1);
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(400);
 /// A party that changes its path sends before the bridge exists, which saves a round trip. A line holds such bundles
 /// within these limits.
 const MAX_EARLY_AGE: Duration = Duration::from_millis(400);
@@ -34,6 +35,8 @@ struct Direction {
     receiver: LinkId,
     fanout: Fanout,
     last_bundle: Option<Instant>,
+    /// When the first bundle after the last pause arrived.
+    feed_start: Instant,
     /// What the path beyond the receiver carries, if the receiver is a relay.
     onward_rate: Option<u32>,
     next_status_check: Instant,
@@ -111,10 +114,13 @@ impl Bridges {
     }
 
     /// Returns whether `link` is bridged, and has sent no media for longer than a standby waits between its pings.
+    /// A link that has been sent media for `ANSWER_TIMEOUT` must have answered, so it is none.
     pub fn is_standby(&self, now: Instant, link: LinkId) -> bool {
         let is_idle =
             |direction: &Direction| direction.last_bundle.is_none_or(|time| time + STANDBY_PING_DELAY * 2 < now);
+        let is_fed = |direction: &Direction| !is_idle(direction) && direction.feed_start + ANSWER_TIMEOUT <= now;
         self.directions.iter().any(|direction| direction.sender == link && is_idle(direction))
+            && !self.directions.iter().any(|direction| direction.receiver == link && is_fed(direction))
     }
 
     /// Bridges `first` and `second`, in place of their other bridges.
@@ -131,6 +137,7 @@ impl Bridges {
                 receiver,
                 fanout: Fanout::new_for_call(stream),
                 last_bundle: None,
+                feed_start: now,
                 onward_rate: None,
                 next_status_check: now + STATUS_CHECK_INTERVAL,
                 last_status: None,
@@ -203,6 +210,7 @@ impl Bridges {
         let now = context.now.instant;
         context.call_load.record_bundle();
         if direction.last_bundle.replace(now).is_none_or(|time| now >= time + PAUSE_DURATION) {
+            direction.feed_start = now;
             direction.start_feed(now, context.endpoint);
         }
         direction.fanout.append(now, bytes.clone(), &bundle, None);
