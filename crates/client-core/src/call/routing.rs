@@ -6,10 +6,11 @@ use blindrelay_e2ee::{BundleError, PathProposal};
 use blindrelay_proto::{Instant, Now, Reachable, Route};
 use blindrelay_session::message::{Message, Presence, get_home_steering};
 use blindrelay_session::{Candidate, FailoverReason, ZoneId};
-use blindrelay_transport::{Event, LinkId};
+use blindrelay_transport::{Event, LinkId, LinkStatus};
 
 use super::listener::request_bridge;
 use super::paths::{get_answer_deadline, record_path_change};
+use super::sender::MAX_STANDBY_QUEUE_DELAY;
 use super::{CallEnd, CallEvent, CallNode, Phase, Role};
 use crate::relay_connection::ConnectionEvent;
 use crate::relay_subset::RANKED_LINK_COUNT;
@@ -196,11 +197,15 @@ impl CallNode {
         if !self.paths.standby_probe.handle_datagram(now.instant, link, payload, &mut self.connection.endpoint) {
             return;
         }
-        // A queue that many links share spreads no train.
-        if self.sender.is_too_narrow(link, &self.connection) {
+        // A queue that many links share spreads no train. Any other estimate of an idle link is older than the train.
+        let is_current = self.paths.get_current().is_some_and(|path| path.link == link);
+        let has_queue = |status: LinkStatus| status.queue_delay > MAX_STANDBY_QUEUE_DELAY;
+        if self.connection.endpoint.get_status(link).is_some_and(has_queue)
+            || (is_current && self.sender.is_too_narrow(link, &self.connection))
+        {
             return;
         }
-        if self.paths.get_current().is_none_or(|path| path.link != link) {
+        if !is_current {
             // A relay that withholds or alters media can still forward a train.
             if self.paths.get_mut(link).is_some_and(|path| path.is_suspect(now.instant)) {
                 return;

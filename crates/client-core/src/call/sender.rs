@@ -33,7 +33,7 @@ const REPLAY_MARGIN: Duration = Duration::from_millis(150);
 /// live frames, so only the newest bundle is repeated then.
 const MAX_REPLAY_DURATION: Duration = Duration::from_millis(550);
 /// An idle link with a longer queue shares a bottleneck with the current one.
-const MAX_STANDBY_QUEUE_DELAY: Duration = Duration::from_millis(60);
+pub const MAX_STANDBY_QUEUE_DELAY: Duration = Duration::from_millis(60);
 const REPEAT_INTERVAL: Duration = Duration::from_millis(200);
 /// A probe can take many seconds, so the video of this first period of a session starts without one.
 const FIRST_PICTURE_DURATION: Duration = Duration::from_secs(2);
