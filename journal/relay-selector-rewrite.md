@@ -29,6 +29,17 @@ A trial to the relay of a selected link that had recovered never won or lost, an
 | Of those, with a wait of over 3 s for any frame | 26 | 21 |
 
 That difference is within the noise of a flipped seed, and the second build also had the compact call audio. The changes were measured only together.
+The selector now has 2,487 lines and 25 constants, with about 80 lines of resumption tokens. The roles' failover has 2,046 and 33, against 2,161 and 34. Some constants became multiples of shared timeouts.
+
+| Scenario, from seed 7000 | Result |
+| --- | --- |
+| `call-links` | 20 of 20 pass |
+| `far-links` | 17 of 20 keep P5. No wait for a frame in the three others was seen to exceed 3.3 s |
+| `degraded-relay` | 0 of 8 keep P5, because calls lack video on a narrow relay for up to 22 s. Two seeds exceed the bound of false failovers, with up to 71. That was not traced |
+
+The calls' fault is older than the rewrite. A standby that had been narrow kept its low rate estimate while idle, which overruled a passed train, and the next train came after 60 s.
+Only a queue overrules it now. With two relays that narrow in turn, 1 of 20 seeds misses P5 instead of 14. A reduced `degraded-relay` still has the fault on 1 of 3 seeds, from an untraced cause.
+More attempts did not help, since no train had failed.
 
 ## Wrong guesses
 

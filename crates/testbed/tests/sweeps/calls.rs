@@ -117,6 +117,18 @@ fn calls_leave_a_relay_that_is_narrow() {
     }
 }
 
+/// With two relays, the standby of the second fault is the relay of the first. Single late pictures are a known issue.
+#[test]
+fn calls_leave_a_narrow_relay_for_one_that_was_narrow_before() {
+    let tail = "link.sick = { rtt_ms = 60, bandwidth_kbps = 400 }
+        event = [{ at_s = 3, action = 'set_link', target = 'relay:busiest', link = 'sick', duration_s = 4 },
+            { at_s = 20, action = 'set_link', target = 'relay:busiest', link = 'sick' }]";
+    let text = create_scenario(2, 4, "", tail).replace("duration_s = 16", "duration_s = 28");
+    let scenario = Scenario::parse(&text.replace("video_share = 0.5", "video_share = 1")).unwrap();
+    let sweep = Sweep::run(&scenario, SEED_COUNT, |scenario| simulate_judged(scenario, &FaultConfig::default()));
+    assert!(sweep.violations.len() <= SEED_COUNT / 5, "{sweep}");
+}
+
 /// Forging costs a real relay so much CPU time that its links seem narrow at first. It still forwards probes afterwards.
 #[test]
 fn calls_leave_an_altering_relay_at_once_and_do_not_return() {
