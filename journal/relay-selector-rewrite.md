@@ -34,7 +34,7 @@ The selector now has 2,487 lines and 25 constants, with about 80 lines of resump
 | Scenario, from seed 7000 | Result |
 | --- | --- |
 | `call-links` | 20 of 20 pass |
-| `far-links` | 17 of 20 keep P5. No wait for a frame in the three others was seen to exceed 3.3 s |
+| `far-links` | 17 of 20 keep P5. Two have a wait of 3.0 to 3.2 s, and in one a viewer decodes too few frames |
 | `degraded-relay` | 0 of 8 keep P5, because calls lack video on a narrow relay for up to 22 s. Two seeds exceed the bound of false failovers, with up to 71. That was not traced |
 
 The calls' fault is older than the rewrite. A standby that had been narrow kept its low rate estimate while idle, which overruled a passed train, and the next train came after 60 s.
