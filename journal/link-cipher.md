@@ -19,17 +19,18 @@ Zen 5 guest. WebAssembly ran in Node.js.
 
 | | Seal 1,424 B, eight at once | Seal 1,424 B | Open 1,424 B | Open 200 B | Open 1,424 B in WebAssembly |
 | --- | --- | --- | --- | --- | --- |
-| GCM-SIV, `aws-lc` | 629 | 628 | 613 | 257 | |
-| GCM-SIV, RustCrypto | 2,914 | 2,931 | 3,076 | 1,478 | 35,603 |
-| **GCM-SIV, AVX-512** | **168** | 220 | 278 | 146 | |
-| **GCM-SIV, AVX2** | 381 | 444 | 415 | 132 | |
-| Digest nonce, AEGIS-128X4 (AVX-512) | 188 | 345 | 155 | 90 | 7,602 |
-| Digest nonce, AEGIS-128X2 (AVX2) | 184 | 334 | 180 | 134 | 5,408 |
-| Digest nonce, AEGIS-128L | 309 | 382 | 211 | 104 | 3,813 |
+| GCM-SIV, `aws-lc` | 630 | 485 | 442 | 201 | |
+| GCM-SIV, RustCrypto | 2,578 | 2,283 | 2,145 | 1,209 | 35,603 |
+| **GCM-SIV, AVX-512** | **129** | 213 | 175 | 82 | |
+| **GCM-SIV, AVX2** | 226 | 285 | 282 | 125 | |
+| Digest nonce, AEGIS-128X4 (AVX-512) | 179 | 288 | 125 | 118 | 7,602 |
+| Digest nonce, AEGIS-128X2 (AVX2) | 192 | 321 | 224 | 138 | 5,408 |
+| Digest nonce, AEGIS-128L | 281 | 361 | 198 | 110 | 3,813 |
 
+In a worse run, the two bold rows took 168 and 381 ns for the first column, against 188 and 184 for the digest nonce.
 About 200 ns of a single digest nonce are RustCrypto's set-up for two AES blocks, which intrinsics would avoid.
 
-With AVX-512 the two tie at the relay. With AVX2 the digest nonce is 200 ns faster, or 30 µs a viewer-second. In a browser it would save
+With AVX-512 the digest nonce gains nothing at the relay. With AVX2 it is 30 to 200 ns faster, or 5 to 30 µs a viewer-second. In a browser it would save
 5 ms of CPU time a second at 1.2 Mbit/s (both computed for 160 datagrams a second). We judged neither worth a new mode in a product for reporters. A CPU
 without VAES, which includes ARM, keeps `aws-lc` and gains nothing. If such relays matter, feature bits 1 to 3 are still free.
 

@@ -1,0 +1,88 @@
+# 2.5 times the viewers on a thread: a miss
+
+**Problem.** 0.3.0 held about 3,150 lossy viewers on a thread, fewer than 0.2.0. The link cipher took 45% of the thread, and a join
+cost 854 µs. `capacity-lossy` admits everyone within 10 s, so its limit is about 1 / (a viewer-second + a join / 10).
+
+**Result: 1.3 to 1.5 times the viewers, on a host without AVX-512.** We had no quiet host with AVX-512, where the cipher gains more.
+
+## Alternating runs
+
+0.3.0 (`418123f`) against `f859ea6a`, three rounds on one Zen 3 guest with 32 vCPUs. Four benchmarks ran at once, on 8 vCPUs each. In
+the first round other guests took CPU time from it.
+
+| Scenario | 0.3.0 | `f859ea6a` | Target |
+| --- | --- | --- | --- |
+| `capacity-lossy`, runs passed | 2,400: 3. 2,800: 2. 3,300: 0 | 3,600: 3. 4,200: 1. 4,800: 0 | 2.5 times: **missed** |
+| `capacity` | 3,800: 3 passed, on 0.73 to 0.76 cores | 5,200: 3 passed, on 0.74 to 0.78 | More than a TLS server: **not measured.** Its script may not set a sysctl there |
+| `capacity-calls`, 1,000 calls | 2 passed, on 0.71 to 0.77 cores | None passed, on 0.63 to 0.77 | Twice the calls: **missed** |
+| `light-load`, delay in ms | 8 / 16, 6 / 13, 6 / 13 | 7 / 15, 7 / 14, 6 / 14 | No more: within 1 ms |
+| `half-load` | 123 / 313, 102 / 270, 100 / 268 | 100 / 266, 98 / 263, 99 / 265 | Met |
+| `low-delay-capacity` | 68 / 248, 42 / 146, 35 / 103 | 34 / 98, 25 / 63, 28 / 65 | Met |
+
+Both versions miss a bound of `half-load` and of `low-delay-capacity` on this host. The calls failed by an audio p99 of 297 to 314 ms, against 194 to 296.
+That was no matter of CPU time: the repair of [narrow calls](narrow-calls.md) sent too few copies with a busy relay's long bundles, as the simulator confirmed.
+
+**A join still costs 700 to 830 µs there, against the target of 350.** That is the ramp's CPU time above the steady cost, with 3,000 viewers and a fixed
+interval. It is a rough figure: on other guests, single runs gave 380 to 990 for this code, and 780 and 1,130 for 0.3.0.
+
+**Eight threads:** one run with 32,000 clean viewers took 6.1 cores, and failed, with the load generator 39 ms late at p99. Six times the viewers of
+one thread is not established.
+
+## Each change
+
+| Change | By itself | Kept |
+| --- | --- | --- |
+| [A vectorized link cipher](link-cipher.md) | 630 to 129 ns a datagram with AVX-512, and to 226 with AVX2. Its share of the thread fell from 45% to 12% on Zen 5, and is 24% on Zen 3 | Yes |
+| The six changes to a join, below | 24.1 to 17.8 sends and 42.4 to 29.7 received datagrams (simulated, at 300 ms) | Yes |
+| Prefetching a link's blocks and timer, two links ahead | 207, 234 and 215 µs a viewer-second against 205, 204 and 195. The misses only moved | No |
+| A link's keys inside it, and AVX2 without `memcpy` | Measured only with the row above. The cipher's share fell by about 2% | Yes |
+| Verifying hellos in batches | 21 µs a signature in batches of eight, against 30. It would save 20 µs a join | Not built |
+
+A trace of each datagram of a join showed what to remove. The steps were counted together, and the split is read from the traces.
+
+| In a join | Saves about |
+| --- | --- |
+| The hello, the subscription and the end-to-end hello share one batch | 7 datagrams |
+| No Announce to a viewer that has subscribed, which answered it with a second subscription | 1 send, 3 datagrams |
+| A busy relay with a round trip below 150 ms sends a reply once, in three copies, instead of every 40 ms | 3 sends |
+| It acknowledges a repeat with its next batch | 1 send |
+| Packets state the send interval, so that a joiner does not ping in its first long gap | 1 send, 1 datagram |
+| Resumption tokens and their request are deferred messages | 2 sends. The request's part was not counted |
+
+Not acknowledging repeats at all was wrong: the viewer's packets stayed unreported, and it sent 3.8 pings instead of 1.5.
+
+Of 500 random schedules, 58 missed P5 with the changes and 50 without, which does not separate them. That was while every link joined its first messages.
+Only viewers do now: a publisher gains nothing, and the shift of its timing made one frame's receipt late in one seed of `delivery`, behind a policer.
+Another shifted seed exposed a real fault. The older of two copies of a hello could arrive last and take the reply to a relay that the viewer had left, which then
+waited 6 s. The reply now takes both routes.
+
+## The send interval's control
+
+On real processes, a fixed 300 ms did better than the control in two pairs of runs near the limit, but the host's speed changed by a quarter between runs.
+So we compared them in the simulator, with `relay_slowdown = 12`. The figures are the p99 in ms on the worst links, whose bound is 500.
+
+| Variant | 630 viewers | 670 | 655, three seeds |
+| --- | --- | --- | --- |
+| The control | 442 | 636 | 774, 736, 542 |
+| A fixed 300 ms | 424 | 560 | |
+| Three times the gain above 68 ms, where lossy links are already at 200 ms | 432 | 524 | 772, 726, 536 |
+| Handshakes wait for up to 400 ms while batches are 30 ms late | | | 748, 470, 534 |
+
+No variant passed a run that the control failed: at the end of the ramp the thread is full at any interval. The higher gain added 4 to 14 ms to the median at
+460 viewers. **The control is unchanged.**
+
+## Distance to the roofline
+
+| Share of a full thread | Zen 3 | Zen 5, a busy host |
+| --- | --- | --- |
+| Kernel, with loopback delivery | 48% | 52% |
+| The cipher | 24% | 12% |
+| Copies in user space | 6% | 4% |
+| All else; no function above 2% | 22% | 32% |
+
+On Zen 3 a viewer-second cost 170 µs in that run, so the kernel alone would allow about 12,000 viewers, and the thread holds a third of that. 2.5 times the
+viewers would leave about 145 µs for a viewer-second and a tenth of a join, and the kernel and the cipher take 122. On Zen 5, measured costs of a send give 23,000
+lossy viewers on loopback and 3,700 over veth without segmentation offload (modelled). This release was not run on the latter, where the kernel is the limit.
+
+What is left is a cheaper cipher on AVX2, about 15% there (computed), and one copy, about 3%. A call's profile is flat, with 45% in the kernel and nothing above 4%, so twice
+the calls need fewer datagrams. `watch`, `publish` and small streams were not timed.
