@@ -78,7 +78,8 @@ export class PictureEncoder {
     this.#encoder = new VideoEncoder({
       output: (chunk) => {
         this.#drainTime = Math.max(this.#drainTime, performance.now()) + (8000 * chunk.byteLength) / this.#bitrate;
-        if (chunk.type === "key" && this.config) {
+        // A small picture does not fill the bitrate, which then grows slowly. So only a great excess counts.
+        if (chunk.type === "key" && this.config && 8 * chunk.byteLength > 2 * MAX_KEYFRAME_DURATION_S * this.#bitrate) {
           // The maximum keeps the size from alternating, since a smaller picture has more bits for each pixel.
           const bitsPerPixel = (8 * chunk.byteLength) / (this.config.width * this.config.height);
           this.#keyframeBitsPerPixel = Math.max(this.#keyframeBitsPerPixel, bitsPerPixel);

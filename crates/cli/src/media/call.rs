@@ -67,7 +67,7 @@ Examples:
 Examples:
   blindrelay call dial source-1.invite --input-command ./microphone.sh --output - | ffplay -
   cat recording.ts | blindrelay call dial source-1.invite --input - --input-mode file
-  blindrelay call dial source-1.invite --send-text 'As promised' --send-file memo.pdf
+  blindrelay call dial source-1.invite --send-text Hello --send-file memo.pdf
   blindrelay call dial source-1.invite --video-kbps 0 --duration 10s"))]
     Dial {
         /// A file with the invite (- for standard input); line breaks, quoting and surrounding text are ignored
