@@ -27,7 +27,9 @@ const MAX_DEBT_S: f64 = 0.4;
 /// Packets get copies if those fit this share of the path, and otherwise repeats.
 const MAX_COPY_SHARE: f64 = 0.85;
 /// While a request can be answered in time, a second copy is sent only if this share of the pairs would be lost.
-const MAX_PAIR_FAILURE: f64 = 0.055;
+const MAX_PAIR_FAILURE: f64 = 0.04;
+/// A lost pair shows when the next packet arrives. That is too late at fewer packets per second, as through a busy relay.
+const MIN_PAIR_RATE: f64 = 20.0;
 /// Under runs of losses, a packet is repeated in the datagrams that follow these many others.
 const RUN_REPEAT_OFFSETS: [usize; 4] = [0, 1, 3, 5];
 /// A path that is not known to have this multiple of the audio's rate is measured with a copy at the first interval, and
@@ -143,7 +145,7 @@ impl Link {
             count = 1;
         }
         count = count.min(1 + (spare_length / packet_length) as usize);
-        if self.controller.base_rtt() < LONG_RTT {
+        if self.controller.base_rtt() < LONG_RTT && (packet_rate > MIN_PAIR_RATE || self.is_narrow_call()) {
             count = count.min(get_symbol_count(1, loss, MAX_PAIR_FAILURE).max(2));
         }
         if self.get_probe_interval().is_some_and(|interval| now >= self.media.audio.last_copy + interval) {
