@@ -69,6 +69,18 @@ Each link got its own tokens, so a ticket holder could collect any number. A tok
 bound a holder to one token, but any relay that knows a ticket could then recognize it on the wire. Instead a token is good for eight proofs in 30 s.
 An observer can now see that two devices of one ticket resume between the same relays within ten minutes.
 
+## Results
+
+On fresh seeds, together with the new feed scheduler and relay selector:
+
+| Scenario | P5 held | Other bounds |
+| --- | --- | --- |
+| The one above | 3 of 4; one viewer's video took 3.03 s | Two seeds miss the resumption within 2 s, at 2.1 and 2.4 s. At most 0.4% frozen on the three that held |
+| Two of its zones | 2 of 3; one viewer left 60 frames undecoded, which is not traced | Met |
+| Those with CPU time as the limit (`relay_slowdown = 25`) | 3 of 3 | Resumptions take 2.7 to 2.8 s, and 1.7 to 1.8% is frozen |
+| A sixth of it, with only the rendition of 1,200 kbit/s | 0 of 3, as that video cannot fit | At least 99.99% of the audio, resumed within 1.6 s |
+| `zone-links` | 3 of 3 | Met |
+
 ## What is left
 
 - With 11 remote viewers at each relay (`dead-zone`), the first three of each fill the link, and audio resumes after 4 s. After `paused-zone`, the tree's own link stays 3 s behind.
