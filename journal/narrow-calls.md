@@ -10,7 +10,7 @@ The figures here are from `crates/client/tests/calls/bad_links.rs`: five simulat
 | --- | --- | --- |
 | 15% loss: the rate | 165 kbit/s | 113 kbit/s |
 | 20% loss in bursts of 60 ms | 17% | 5% |
-| 64 kbit/s, 5% loss, Opus at 16 kbit/s | 11% | 1.2%, and 0.35% at the advised 12 kbit/s |
+| 64 kbit/s, 5% loss, Opus at 16 kbit/s | 11% | 1.3%, and 0.3 to 0.5% at the advised 12 kbit/s |
 | 96 kbit/s, likewise, at 250 ms | 1.6% | 0.3 to 0.5% |
 
 1. **One seal for a bundle's audio** ([format](../docs/protocol-e2ee.md)). It is still a frame of a bundle, so relays need no second
@@ -34,11 +34,16 @@ Sizes and times depend on the padded length and the path, never on the speech: a
 - Combining new packets into one datagram added 75 ms.
 - Stretching bundles when a queue appears delayed more audio than it saved.
 - With bursts of data the audio's repair credit was spent when it was needed, so a link with data uses the general rule.
+- Two copies at most, whatever the packets' interval, raised the p99 delay through a busy relay from 200 to 310 ms.
+- A relay that waited for a standby reporter's slow pings kept a source for 2.5 s after that reporter was blocked. Unanswered media now ends the wait.
 
 ## Open
 
 - Relays forward in order, so a packet that one hop repairs delays those behind it on both. Forwarding out of order is not built.
 - A whole repeat of each packet barely fits 64 kbit/s. Parity over several packets, or stateful header compression, would need less.
 - Bursts take 210 kbit/s, against a target of 130. A clean link takes 54, against 52.
-- Beside the emulator's unresponsive download, 6 to 21% of the audio misses 1,200 ms.
+- Two copies instead of three cost delay: on the busy night's links, the p99 of audio calls is about 220 ms instead of 160.
+- A relay needs the same CPU time for an audio call as before: 0.42 against 0.41 cores for 300 calls.
+- Beside a download, 7% of the audio misses 1,200 ms, against a target of 3%.
+- At 64 kbit/s with 5% loss, a call's setup takes up to 5.5 s. The cause is not traced.
 - A frame longer than `max_audio_length` doubles the padding, and an encoder that sends nothing in silence shows the silence.

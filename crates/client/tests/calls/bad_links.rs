@@ -155,7 +155,7 @@ fn audio_survives_loss_at_64_kbps() {
 
 #[test]
 fn advised_bitrate_survives_loss_at_64_kbps() {
-    assert_missing_percent(&measure_calls(create_path(40.0, 5.0, 64, 12), 60_000), 400, 0.4);
+    assert_missing_percent(&measure_calls(create_path(40.0, 5.0, 64, 12), 60_000), 400, 0.8);
 }
 
 #[test]

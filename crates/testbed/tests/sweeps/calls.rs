@@ -32,6 +32,14 @@ fn calls_resume_within_800_ms_after_a_sixth_of_the_relays_die() {
 
 /// The one call is in the zone of relay 0, so relay 1 is only its standby.
 #[test]
+fn audio_through_a_busy_relay_arrives_within_250_ms() {
+    let tail = "simulator = { relay_slowdown = 50 }
+        expect = { 'calls.audio.steady.delay_ms.p99' = { max = 250 } }";
+    let text = create_scenario(1, 30, "", tail).replace("ramp_s = 2", "ramp_s = 6");
+    crate::assert_seeds_meet_bounds(&text, &[1, 2], |scenario| simulate_judged(scenario, &FaultConfig::default()));
+}
+
+#[test]
 fn call_passes_through_the_zone_of_its_reporter() {
     let text = create_scenario(2, 1, "", "").replace("roster_count = 1", "roster_count = 1, zone_count = 2");
     for seed in 0..SEED_COUNT as u64 {
