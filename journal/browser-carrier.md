@@ -77,6 +77,9 @@ Anybody can ask for a TLS handshake, and a worker that counted a flood of them a
 queue, and start at a rate that falls from 1,500 to 50 a second as the worker's utilization nears 94%. Packets with a long header
 have a rate limit before any key is derived, with a share for each address once half its burst is used.
 
+Under 50,000 such packets and random datagrams a second from one address, 1,200 lossy viewers got every steady frame in three runs. But the slowest
+join took 3.2 and 3.4 s in two. I did not trace it. Forged packets that pass the limit wait in the same queue as unproven real clients.
+
 ## Capacity
 
 One relay thread on an AMD EPYC guest without AVX-512, with two to four benchmarks at once on disjoint CPUs. Each row is one
@@ -87,9 +90,10 @@ search, and gives the most viewers that passed and the fewest that failed.
 | Relay and gateway on one CPU (36551cb) | 350 / 425 | 500 / 650 |
 | quinn-proto in the worker, long datagrams, vectorized link cipher | 900 / 1,000 | Not run |
 | **The same with the [dedicated sender](quic-sender.md)** | **1,700** / 1,750 | **2,250** / 2,450 |
+| The same, searched again after later changes to failover and scheduling | 1,600 / 1,700 | 2,200 / 2,400 |
 | Native viewers of 418123f, in `capacity-lossy` | 2,850 passed once and failed once | Not run |
 
-That is 4.9 and 4.5 times the gateway's, but only 0.6 times the native figure, where the target was 0.85. The prototypes promised more on
+That is 4.6 to 4.9 and about 4.4 times the gateway's, but only 0.6 times the native figure, where the target was 0.85. The prototypes promised more on
 a host with AVX-512, which was too busy to measure. The gains of long datagrams and of the cipher were not measured by themselves.
 
 The generator costs 1.2 ms for a lossy viewer-second at these loads, against 2.5 ms behind the gateway, and 0.7 ms for a native viewer.
