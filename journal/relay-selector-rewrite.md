@@ -55,6 +55,9 @@ A rolling restart had lost call frames about once in a hundred restarts. With ji
 underestimated, and the move restarted the video at its next keyframe although the peer had every picture. Such a move now continues the video if the old feed was complete.
 Whether that was the cause in the real runs is not established.
 
+With fewer datagrams of audio, loss alone silenced a source's link on 1 of 20 seeds, and its call then stayed outside the reporter's zone. One more ping on lossy links prevented that, but
+6 of 20 seeds then missed the 800 ms of a failover. The source now returns once, if the zone's relay answers within 1.5 s. A false silence at the reporter is not undone.
+
 One long gap after an outage counted as heavy loss and moved the call. It now raises no suspicion by itself.
 
 ## What was not built

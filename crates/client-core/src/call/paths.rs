@@ -86,6 +86,9 @@ pub struct PathSet {
     selected_at: Instant,
     /// Whether a relay of the reporter's zone has carried the call.
     has_used_zone: bool,
+    /// When the call last left a silent link. A short silence is mostly loss, after which it may return to the zone.
+    last_silence: Option<Instant>,
+    has_returned: bool,
     /// The end of the search that the last failure of a link began.
     search_end: Instant,
     next_ping: Instant,
@@ -179,14 +182,20 @@ impl PathSet {
         let selector = &connection.selector;
         self.has_used_zone = self.has_used_zone || selector.is_in_first_zone(self.current?);
         // Only the manifest states the relays' zones.
-        if self.has_used_zone || connection.trust.manifest().is_none() {
+        let may_return = !self.has_returned && self.last_silence.is_some_and(|time| now < time + SEARCH_DURATION);
+        let is_outside = !selector.is_in_first_zone(self.current?);
+        if (self.has_used_zone && !(may_return && is_outside)) || connection.trust.manifest().is_none() {
             return None;
         }
         let max_rtt = get_round_trip(self.current?, connection) + MAX_SEND_INTERVAL;
-        self.find_bridged(now, connection, |path| {
+        let link = self.find_bridged(now, connection, |path| {
             selector.is_in_first_zone(path.link)
+                && !(self.has_used_zone && path.is_suspect(now))
                 && (selector.get_rank(path.link) > Some(0) || get_round_trip(path.link, connection) <= max_rtt)
-        })
+        })?;
+        // A lossy relay is silent again and again, so the call returns only once.
+        self.has_returned |= self.has_used_zone;
+        Some(link)
     }
 
     pub fn select_link(&mut self, now: Instant, link: LinkId, session: &CallSession, connection: &mut RelayConnection) {
@@ -336,6 +345,8 @@ impl PathSet {
             .or(self.get_current().map(|path| path.link));
         if let Some(reason) = reason.filter(|_| link != self.current && session.has_call()) {
             record_path_change(reason, connection);
+            let is_draining = self.current.is_some_and(|link| connection.selector.get_drain_time(link).is_some());
+            self.last_silence = Some(now).filter(|_| reason == FailoverReason::Silence && !is_draining);
         }
         link
     }

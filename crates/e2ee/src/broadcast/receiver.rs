@@ -34,7 +34,8 @@ pub enum Announcement {
     Current,
     /// The viewer does not go back to it.
     Obsolete,
-    /// It does not exceed a revoked incarnation that admitted the viewer. Pass it again at this time.
+    /// It does not exceed a revoked incarnation that admitted the viewer, or is below the stored position's.
+    /// Pass it again at this time.
     Deferred(Instant),
     /// It is the header of an external distributor's key stream.
     KeyStream,
@@ -215,11 +216,11 @@ impl BroadcastReceiver {
             }
             _ => {}
         }
-        if self.has_ended
-            || Some(header.incarnation) <= self.get_incarnation().max(self.highest_adopted)
-            || self.context.initial_position.is_some_and(|position| header.incarnation < position.incarnation)
-        {
+        if self.has_ended || Some(header.incarnation) <= self.get_incarnation().max(self.highest_adopted) {
             return Ok(Announcement::Obsolete);
+        }
+        if self.context.initial_position.is_some_and(|position| header.incarnation < position.incarnation) {
+            return Ok(Announcement::Deferred(self.initial_position_expiry));
         }
         // The wall clock orders the handshakes of different runs. It has no effect below the ticket's cap.
         self.context.attempt = self.context.attempt.max(now.wall.0.saturating_mul(ATTEMPTS_PER_SECOND));
