@@ -164,7 +164,8 @@ impl EgressBudget {
     /// together, and would fill a queue before the next one.
     pub fn admit_feed(&mut self, now: Instant, link: &mut Controller, class: LinkClass) {
         let request = link.get_video_request(now);
-        let needs_probe = self.is_learned_rate_reached || (now < self.recovery_end && self.learned_rate.is_finite());
+        // A network that is limited in datagrams may be overloaded without a learned rate.
+        let needs_probe = self.is_learned_rate_reached || now < self.recovery_end;
         let (shared_rate, shared_lowest_rate) =
             self.limit.as_ref().map_or((f64::INFINITY, f64::INFINITY), |limit| limit.get_spare_rates(BOTTLENECK_SHARE));
         let mut step_count = match request.get_video_rate() {
