@@ -40,8 +40,7 @@ pub enum MembershipCommand {
     /// Serve the HTTP API through which a members' site admits and removes subscribers
     #[command(after_help = "Examples:
   blindrelay membership serve --link https://watch.example.org/
-  blindrelay membership serve --link https://watch.example.org/ --listen 0.0.0.0:7480 \\
-    --certificate fullchain.pem --certificate-key privkey.pem")]
+  blindrelay membership serve --link https://watch.example.org/ --listen [::]:7480 --certificate a.pem --certificate-key a.key")]
     Serve(ServeOptions),
 }
 
