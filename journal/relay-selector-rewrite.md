@@ -38,7 +38,7 @@ The selector now has 2,487 lines and 25 constants, with about 80 lines of resump
 | `degraded-relay` | 0 of 8 keep P5, because calls lack video on a narrow relay for up to 22 s. Two seeds exceed the bound of false failovers, with up to 71. That was not traced |
 
 The calls' fault is older than the rewrite. A standby that had been narrow kept its low rate estimate while idle, which overruled a passed train, and the next train came after 60 s.
-Only a queue overrules it now. With two relays that narrow in turn, 1 of 20 seeds misses P5 instead of 14. A reduced `degraded-relay` still has the fault on 1 of 3 seeds, from an untraced cause.
+Only a queue overrules it now. With two relays that narrow in turn, 1 of 20 seeds missed P5 instead of 14, and 17 of 160 with a later build. A reduced `degraded-relay` still has the fault on 1 of 3 seeds, from an untraced cause.
 More attempts did not help, since no train had failed.
 
 ## Wrong guesses
@@ -53,7 +53,7 @@ received, and each signal carries a receipt, so the peer's position was already 
 
 A rolling restart had lost call frames about once in a hundred restarts. With jitter, one simulated call of 60 lost a frame while it followed a probe: a path's rate had been
 underestimated, and the move restarted the video at its next keyframe although the peer had every picture. Such a move now continues the video if the old feed was complete.
-Whether that was the cause in the real runs is not established.
+That did not end the losses: ten real calls on a busy host still lost 3 frames within 50 restarts, in the only run. The cause is not traced.
 
 With fewer datagrams of audio, loss alone silenced a source's link on 1 of 20 seeds, and its call then stayed outside the reporter's zone. One more ping on lossy links prevented that, but
 6 of 20 seeds then missed the 800 ms of a failover. The source now returns once, if the zone's relay answers within 1.5 s. A false silence at the reporter is not undone.
