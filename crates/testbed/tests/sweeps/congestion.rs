@@ -7,8 +7,8 @@ use blindrelay_testbed::scenario::Scenario;
 use blindrelay_testbed::sim::{Bottleneck, BottleneckScope, FaultConfig, simulate};
 
 use crate::{
-    SEED_COUNT, assert_every_seed_keeps_p5, assert_no_seed_misses, assert_seeds_meet_bounds, assert_seeds_pass,
-    assert_sweep_and_seeds_pass, assert_sweep_passes, simulate_judged,
+    SEED_COUNT, assert_every_seed_keeps_p5, assert_seeds_meet_bounds, assert_seeds_pass, assert_sweep_and_seeds_pass,
+    assert_sweep_passes, simulate_judged,
 };
 
 const VIEWERS: &str = "broadcast = [{ name = 'b', media = 'video', ramp_s = 2, viewer_count = 30 }]";
@@ -148,13 +148,10 @@ fn create_unlimited_links_text(video_kbps: u32, link_fields: &str, events: &str,
 }
 
 #[test]
-#[should_panic(expected = "P5 is missed in part")]
 fn jitter_is_no_bottleneck() {
     let expectations = "'viewers.all.frozen_percent' = { max = 1 }";
     let text = create_unlimited_links_text(1200, "rtt_ms = 150, jitter_ms = 100", "", expectations);
-    let create_report = |scenario: &Scenario| simulate_judged(scenario, &FaultConfig::default());
-    assert_seeds_meet_bounds(&text, &[1, 2], create_report);
-    assert_no_seed_misses(&text, create_report);
+    assert_sweep_and_seeds_pass(&text, &[1, 2], &FaultConfig::default());
 }
 
 #[test]
@@ -182,13 +179,10 @@ fn create_link_change_text(link_fields: &str, expectations: &str) -> String {
 }
 
 #[test]
-#[should_panic(expected = "P5 is missed in part")]
 fn a_longer_route_with_jitter_delays_no_failover() {
     let expectations = "'viewers.all.delivered_percent' = { min = 99.5 }";
     let text = create_link_change_text("rtt_ms = 200, loss_percent = 20, jitter_ms = 30", expectations);
-    let create_report = |scenario: &Scenario| simulate_judged(scenario, &FaultConfig::default());
-    assert_seeds_meet_bounds(&text, &[2, 5, 39, 86], create_report);
-    assert_no_seed_misses(&text, create_report);
+    assert_sweep_and_seeds_pass(&text, &[2, 5, 39, 86], &FaultConfig::default());
 }
 
 #[test]
