@@ -29,3 +29,14 @@ The registers of a member are `H("blindrelay member event", subscriber, field)`:
 
 **Tests.** The first one delivered repeated and reordered events at two instances while processes were killed. It passed with the lease removed, and with the second check removed: random timing did not hit
 windows of a few milliseconds. `membership::interleavings` pauses one request after each of its steps in turn, and fails for both mutations.
+
+**An independent model's test found three faults,** each now with a test that failed before its fix.
+
+| Fault | Fix |
+| --- | --- |
+| A command's removal right after a replacement had the serial of the lease's end, counted as the service's own, and was undone | Only a serial below the lease's end is the service's |
+| A removal that outlasted its lease took a later serial, and counted as a command's, so an active member lapsed | The serial is fixed before the lease is written. Recording it as the own serial was not enough, since a readmission in between raises it by 1 |
+| A paused renewal readmitted the subscriber after a newer lapse. It returned no link, but `import --reissue` then did | A request that has issued and then finds a lapse removes again |
+
+**Load.** Two instances, three roster nodes and the test share four CPUs of a busy machine, with 400,000 members, and an instance and a roster node are killed every 3 s.
+At 200 changes a second for 40 s, before those fixes, a request took 147 ms at the median and 940 ms at p99, with its retries. The target is a p99 of 500 ms for five minutes, and an idle machine has not been measured.

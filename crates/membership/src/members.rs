@@ -73,13 +73,14 @@ impl Member<'_> {
     /// Completes what interrupted requests have left, and unless a replacement of `replacement_time` or later is recorded,
     /// voids the tickets of an active member first.
     pub async fn reconcile_tickets(&self, replacement_time: EventTime) -> Result<Outcome, AdminError> {
-        let (mut ended_lease, mut was_skipped) = (0, false);
+        let (mut ended_lease, mut was_skipped, mut has_issued) = (0, false, false);
         loop {
             let record = self.read_record().await?;
             let events = record.events;
             match record.get_status() {
                 None => return Ok(Outcome::Unknown),
-                Some(Status::Lapsed) if !record.requires_removal() => {
+                // An issue of this request may have readmitted the subscriber after the lapse was applied.
+                Some(Status::Lapsed) if record.is_void() || !(record.requires_removal() || has_issued) => {
                     if events.applied_lapse_time < events.lapse_time {
                         self.raise_fields(&[(Field::AppliedLapse, events.lapse_time)]).await?;
                     }
@@ -101,7 +102,7 @@ impl Member<'_> {
                     // The release 0.1.0 may have stored a removal under another spelling only.
                     let has_removed_alias = was_skipped && record.register.state == SubscriberState::Absent;
                     let ticket = self.issue_ticket(record.requires_readmission() || has_removed_alias).await?;
-                    was_skipped = ticket.is_none();
+                    (was_skipped, has_issued) = (ticket.is_none(), has_issued || ticket.is_some());
                     if let Some(ticket) = ticket
                         && self.read_events().await? == events
                     {
@@ -114,11 +115,14 @@ impl Member<'_> {
 
     /// Removes the subscriber and records `completion`, unless an event has followed `events`.
     async fn remove_tickets(&self, events: Events, completion: (Field, EventTime)) -> Result<(), AdminError> {
-        self.raise_fields(&[(Field::LeaseEnd, get_time_s() + LEASE_DURATION_S)]).await?;
+        // However late the removal is, its serial is within the lease, so no request takes it for an administrator's.
+        let serial = self.admin.read_removal_serial().await?;
+        self.raise_fields(&[(Field::LeaseEnd, serial.0 + LEASE_DURATION_S)]).await?;
         if (Events { lease_end: events.lease_end, ..self.read_events().await? }) != events {
             return Ok(());
         }
-        let registers = self.admin.remove_pseudonyms(self.channel, &self.admin.list_pseudonyms(self.name)?).await?;
+        let ids = self.admin.list_pseudonyms(self.name)?;
+        let registers = self.admin.remove_pseudonyms_as_of(self.channel, &ids, serial).await?;
         self.raise_fields(&[(Field::OwnSerial, registers[&self.id].revoked_serial.0), completion]).await
     }
 

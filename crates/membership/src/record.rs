@@ -96,7 +96,8 @@ impl Record {
     /// Returns the time of the latest lapse. A removal by an administrator counts as one, and its serial is its time.
     pub fn get_lapse_time(&self) -> EventTime {
         let serial = self.register.revoked_serial.max(self.removal_bound).0.max(1);
-        let is_external = self.requires_readmission() && serial > self.events.own_serial.max(self.events.lease_end);
+        let is_external =
+            self.requires_readmission() && serial > self.events.own_serial && serial >= self.events.lease_end;
         self.events.lapse_time.max(if is_external { serial } else { 0 })
     }
 
@@ -139,6 +140,7 @@ mod tests {
             ((101, 100, 500, Removed), Some(Status::Active)),
             ((0, 0, 500, Removed), Some(Status::Active)),
             // An administrator has removed at the time 600.
+            ((101, 100, 502, Removed), Some(Status::Lapsed)),
             ((600, 100, 600, Removed), Some(Status::Lapsed)),
             ((601, 100, 600, Removed), Some(Status::Active)),
             ((101, 100, 600, Active), Some(Status::Active)),

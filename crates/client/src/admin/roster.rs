@@ -234,6 +234,24 @@ impl RosterClient {
         channel: &Aliased<StreamId>,
         subscribers: &[Aliased<SubscriberId>],
     ) -> Result<BTreeMap<SubscriberId, Register>, AdminError> {
+        self.remove_subscribers_as_of(timeout, channel, subscribers, None).await
+    }
+
+    /// Returns the serial that a removal takes from the time. An earlier read must have supplied the nodes' times.
+    pub async fn get_removal_serial(&self) -> Result<Serial, AdminError> {
+        // A roster that was rolled back may have an old time too.
+        let time_s = self.get_corrected_time().await?.as_secs();
+        Ok(get_clock_serial(UnixTime(get_now().wall.0.clamp(time_s, time_s + MAX_CLOCK_LEAD_S))))
+    }
+
+    /// Like [`remove_subscribers`](Self::remove_subscribers), with `clock_serial` instead of the current removal serial.
+    pub async fn remove_subscribers_as_of(
+        &self,
+        timeout: Duration,
+        channel: &Aliased<StreamId>,
+        subscribers: &[Aliased<SubscriberId>],
+        clock_serial: Option<Serial>,
+    ) -> Result<BTreeMap<SubscriberId, Register>, AdminError> {
         if subscribers.is_empty() {
             return Ok(BTreeMap::new());
         }
@@ -241,10 +259,10 @@ impl RosterClient {
         let mut ids = BTreeSet::from_iter(list_all_ids(subscribers));
         ids.extend(subscribers.iter().flat_map(|subscriber| recorded.get_aliases(&subscriber.canonical)));
         let ids = Vec::from_iter(ids);
-        // The read of the aliases has supplied the nodes' times. A roster that was rolled back may have an old time too.
+        // The read of the aliases has supplied the nodes' times.
         let time_s = self.get_corrected_time().await?.as_secs();
         let local_time_s = get_now().wall.0;
-        let clock_serial = get_clock_serial(UnixTime(local_time_s.clamp(time_s, time_s + MAX_CLOCK_LEAD_S)));
+        let clock_serial = clock_serial.unwrap_or(self.get_removal_serial().await?);
         self.record_removal_bounds(timeout, channel.canonical, &ids, clock_serial).await?;
         let registers = self.remove_ids(timeout, channel.canonical, ids.clone(), clock_serial).await?;
         for alias in &channel.aliases {

@@ -84,6 +84,25 @@ impl Admin {
         self.roster.remove_subscribers(self.timeout, &self.resolve_channel(channel), &ids).await
     }
 
+    /// Returns the serial that a removal would take from the time now.
+    pub async fn read_removal_serial(&self) -> Result<Serial, AdminError> {
+        self.read_gap_serial().await?;
+        self.roster.get_removal_serial().await
+    }
+
+    /// Like [`remove_pseudonyms`](Self::remove_pseudonyms), with the `serial` of an earlier
+    /// [`read_removal_serial`](Self::read_removal_serial). It revokes a higher one only if the register or a data loss requires that.
+    pub async fn remove_pseudonyms_as_of(
+        &self,
+        channel: StreamId,
+        ids: &[SubscriberId],
+        serial: Serial,
+    ) -> Result<BTreeMap<SubscriberId, Register>, AdminError> {
+        self.get_name_key()?;
+        let ids: Vec<_> = ids.iter().copied().map(Aliased::from).collect();
+        self.roster.remove_subscribers_as_of(self.timeout, &self.resolve_channel(channel), &ids, Some(serial)).await
+    }
+
     /// Returns the roster's record of each of `names`, in order.
     pub async fn read_states(
         &self,

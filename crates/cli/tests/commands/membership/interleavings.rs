@@ -5,6 +5,7 @@ use std::pin::{Pin, pin};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
+use blindrelay_client::admin::SubscriberState;
 use blindrelay_membership::{Members, Outcome, Status};
 use blindrelay_proto::TicketFile;
 use futures_util::StreamExt;
@@ -57,6 +58,8 @@ async fn paused_renewal_returns_no_link_that_outlives_a_later_lapse() {
         if let Outcome::Active(ticket) = outcome.unwrap() {
             assert!(!is_valid(members, &ticket).await, "step_count {step_count}: a link outlives the lapse");
         }
+        let states = members.admin().read_states(members.admin().get_channel("news"), &[&name]).await.unwrap();
+        assert_eq!(states, [SubscriberState::Removed], "step_count {step_count}");
         has_ended
     };
     let has_ended: Vec<_> = FuturesUnordered::from_iter((0..STEP_COUNT).map(run_case)).collect().await;
@@ -91,4 +94,24 @@ async fn briefly_paused_lapse_does_not_void_the_link_of_a_later_renewal() {
         assert!(!is_within_lease || is_valid(members, &ticket).await, "step_count {step_count}: the link is void");
     };
     FuturesUnordered::from_iter((0..STEP_COUNT).map(run_case)).collect::<()>().await;
+}
+
+#[tokio::test]
+async fn replacement_that_outlasts_its_lease_is_no_lapse() {
+    let cluster = start_cluster(1);
+    let members = &open_members(&cluster);
+    let run_case = async |step_count: usize| {
+        let name = format!("m{step_count}@example.org");
+        let member = members.get_member(&name).unwrap();
+        member.set_status(Status::Active, 100).await.unwrap();
+        let mut replacement = pin!(member.reconcile_tickets(200));
+        let mut has_ended = run_steps(replacement.as_mut(), step_count).await.is_some();
+        tokio::time::sleep(Duration::from_millis(3100)).await;
+        for _ in 0..8 {
+            has_ended = has_ended || run_steps(replacement.as_mut(), 1).await.is_some();
+            let outcome = member.reconcile_tickets(0).await.unwrap();
+            assert!(matches!(outcome, Outcome::Active(_)), "step_count {step_count}: {outcome:?}");
+        }
+    };
+    FuturesUnordered::from_iter((0..STEP_COUNT / 2).map(run_case)).collect::<()>().await;
 }
