@@ -18,8 +18,8 @@ fn viewer_logs_why_it_left_a_relay_only_on_request() {
     let relay_log = cluster.relays[0].process().get_stderr();
     assert!(!relay_log.contains("127.0.0.1") && !relay_log.contains("DEBUG"), "{relay_log}");
     cluster.relays[0].kill_process();
-    logging_viewer.wait_for_stderr(r#""message":"the link is suspect""#);
-    logging_viewer.wait_for_stderr(r#""reason":"Silence""#);
+    logging_viewer.wait_for_stderr(r#""message":"the suspicion about the link changed""#);
+    logging_viewer.wait_for_stderr(r#""reason":"Some(Silence)""#);
     assert!(!logging_viewer.get_stderr().contains("blindrelay_transport"));
     assert!(!default_viewer.get_stderr().contains(r#""level""#));
 }

@@ -72,7 +72,9 @@ impl Source {
             let due_count = ((now.instant - start).as_secs_f64() * rate) as u64;
             let is_sending = now.instant < start + duration && self.is_ready();
             let backlog_count = if is_sending { due_count.saturating_sub(self.totals.sent_count) } else { 0 };
-            for _ in 0..backlog_count.min(MAX_BURST_COUNT) {
+            // Three hellos in one turn exceed the block that a relay accepts from a viewer, which would stall their link.
+            let max_burst_count = if self.links.is_empty() { MAX_BURST_COUNT } else { self.links.len() as u64 };
+            for _ in 0..backlog_count.min(max_burst_count) {
                 match self.traffic {
                     Traffic::Junk => junk.queue_datagram(self.target.address, &mut self.entropy),
                     Traffic::LinkHandshake => self.start_link(now),
@@ -81,7 +83,7 @@ impl Source {
                 self.totals.sent_count += 1;
             }
             junk.socket.send(&mut junk.outbox);
-            let timeout = Duration::from_millis((backlog_count <= MAX_BURST_COUNT).into());
+            let timeout = Duration::from_millis((backlog_count <= max_burst_count).into());
             now = self.event_loop.run_once(&mut self.endpoint, Some(now.instant + timeout));
             self.process_events();
         }
