@@ -137,6 +137,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-certificate-outside-validity](bug-certificate-outside-validity.md) | A gateway replaced a valid certificate with an unusable one |
 | [bug-commented-host-is-signed](bug-commented-host-is-signed.md) | A host that was commented out was signed into the manifest |
 | [bug-confirmation-shows-void-ticket](bug-confirmation-shows-void-ticket.md) | After `sync --yes`, a void ticket of 0.1.0 was shown as active |
+| [bug-redial-continues-input](bug-redial-continues-input.md) | A source continues its input in a new call (open) |
 | [bug-corrected-roster-change](bug-corrected-roster-change.md) | Correcting a roster change counted as a data loss |
 | [bug-distant-devices](bug-distant-devices.md) | Distant devices exceeded a ticket's limit |
 | [bug-drain-loses-distant-frames](bug-drain-loses-distant-frames.md) | A drained relay lost a distant call party's frames |

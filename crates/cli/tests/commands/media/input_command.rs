@@ -156,3 +156,34 @@ fn reliable_frame_that_the_output_refuses_fails_its_receiver() {
         caller.wait_for_stderr("not written whole");
     }
 }
+
+#[test]
+#[should_panic(expected = "the encoder of the first call")]
+fn caller_restarts_its_encoder_when_another_listener_answers() {
+    let cluster = start_cluster();
+    let listener = cluster.spawn_process("call listen --output -");
+    let caller = spawn_sender(&cluster, "call dial source.invite", ENCODER);
+    wait_until(|| !listener.get_stdout().is_empty(), || caller.get_stderr());
+    drop(listener);
+    let listener = cluster.spawn_process("call listen --output -");
+    wait_until(|| listener.get_stdout().len() >= 5, || caller.get_stderr());
+    assert_eq!(listener.get_stdout()[4], b'2', "the second call gets the encoder of the first call");
+}
+
+#[test]
+#[should_panic(expected = "the file is split")]
+fn file_that_another_listener_gets_the_remainder_of_is_a_failure() {
+    let cluster = start_cluster();
+    let listener = cluster.spawn_process("call listen --output -");
+    let script = r"printf '\0\0\0\1a'; until [ -e resume ]; do sleep 0.05; done; printf '\0\0\0\1b'";
+    let mut caller = spawn_sender(&cluster, "call dial source.invite --input-mode file", script);
+    wait_until(|| !listener.get_stdout().is_empty(), || caller.get_stderr());
+    // The receipt has left by the third report after the frame.
+    let report_count = listener.get_events("progress").len();
+    wait_until(|| listener.get_events("progress").len() >= report_count + 3, || listener.get_stderr());
+    drop(listener);
+    let listener = cluster.spawn_process("call listen --output -");
+    listener.wait_for_state("connected");
+    cluster.write_file("resume", "");
+    assert_ne!(caller.wait_for_exit(), 0, "the file is split between two calls");
+}
