@@ -142,6 +142,7 @@ fn oversized_picture_is_damage() {
     demultiplexer.flush();
     let stats = demultiplexer.get_stats();
     assert_eq!((stats.damage_count, stats.skipped_picture_count, take_units(&mut demultiplexer).len()), (1, 1, 1));
+    assert_eq!(stats.oversized_picture_count, 1);
 }
 
 #[test]

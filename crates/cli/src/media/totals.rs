@@ -2,9 +2,14 @@
 
 use std::fmt;
 
+use blindrelay_proto::bundle::MAX_FRAME_LENGTH;
 use serde::Serialize;
 
 use crate::failure::failure;
+
+pub const OVERSIZED_PICTURE_DESCRIPTION: &str =
+    "pictures above the limit of 1 MiB (encode the video with a lower bitrate or resolution)";
+const _: () = assert!(MAX_FRAME_LENGTH == 1 << 20, "OVERSIZED_PICTURE_DESCRIPTION states the limit");
 
 #[derive(Clone, Default, Serialize)]
 pub struct Totals {
@@ -24,6 +29,8 @@ pub struct Totals {
     pub overflow_datagram_count: u64,
     /// Places where an MPEG-TS input was missing or malformed.
     pub damaged_input_count: u64,
+    /// The part of `damaged_input_count` that is pictures above the maximum frame length.
+    pub oversized_picture_count: u64,
     /// Pictures of an MPEG-TS input that were dropped because an earlier one was, or because no keyframe preceded them.
     pub skipped_picture_count: u64,
     /// Streams of an MPEG-TS input that are not carried.
@@ -59,13 +66,14 @@ impl Totals {
     }
 
     /// Returns the count and the description of each kind of local loss.
-    pub fn list_losses(&self) -> [(u64, &'static str); 7] {
+    pub fn list_losses(&self) -> [(u64, &'static str); 8] {
         [
             (self.dropped_rendition_frame_count, "frames of renditions that the uplink had no room for"),
             (self.undelivered_frame_count, "frames that no relay has confirmed"),
             (self.late_frame_count, "input frames that were late"),
             (self.overflow_datagram_count, "input datagrams that overflowed the receive buffer"),
-            (self.damaged_input_count, "damaged parts of the MPEG-TS input"),
+            (self.damaged_input_count - self.oversized_picture_count, "damaged parts of the MPEG-TS input"),
+            (self.oversized_picture_count, OVERSIZED_PICTURE_DESCRIPTION),
             (
                 self.ignored_stream_count,
                 "MPEG-TS streams that are neither video nor the first audio of the first program, or have an unknown codec",

@@ -32,6 +32,8 @@ const MAX_EARLY_INPUT_LENGTH: usize = 4_000_000;
 pub struct DemultiplexerStats {
     /// Places where input was missing or malformed, or a picture exceeded 1 MiB.
     pub damage_count: u64,
+    /// The part of `damage_count` that is pictures above 1 MiB.
+    pub oversized_picture_count: u64,
     /// Intact pictures that were dropped because no keyframe preceded them.
     pub skipped_picture_count: u64,
     /// Streams that are not carried: further programs and audio, subtitles, data and unknown codecs.
@@ -100,7 +102,9 @@ impl Stream {
             }
         });
         if matches!(&self.media, Media::Video(video) if video.has_overflow()) {
-            output.stats.damage_count += u64::from(self.discard_input());
+            self.discard_input();
+            output.stats.damage_count += 1;
+            output.stats.oversized_picture_count += 1;
         }
     }
 

@@ -112,9 +112,10 @@ impl VideoStream {
             output.stats.skipped_picture_count += 1;
             return;
         }
-        let is_intact = !picture.is_fragment
-            && picture.payload.len() <= MAX_FRAME_LENGTH
-            && !(self.needs_keyframe && info.access == Access::MissingParameters);
+        let is_oversized = picture.payload.len() > MAX_FRAME_LENGTH;
+        output.stats.oversized_picture_count += u64::from(is_oversized);
+        let lacks_parameters = self.needs_keyframe && info.access == Access::MissingParameters;
+        let is_intact = !(picture.is_fragment || is_oversized || lacks_parameters);
         let Some(timestamps) = timestamps.filter(|_| is_intact) else {
             output.stats.damage_count += 1;
             return self.require_keyframe();

@@ -6,7 +6,7 @@ use anyhow::Result;
 
 use super::client::UnconfirmedFrames;
 use crate::failure::failure;
-use crate::media::totals::Totals;
+use crate::media::totals::{OVERSIZED_PICTURE_DESCRIPTION, Totals};
 
 /// What has become of the input that had a recipient.
 #[derive(Default)]
@@ -47,6 +47,13 @@ impl Delivery {
     }
 
     pub fn check_losses(&self, totals: &Totals, unconfirmed: UnconfirmedFrames) -> Result<()> {
+        let oversized_count = totals.oversized_picture_count;
+        if self.requires_all_frames && oversized_count > 0 {
+            return Err(failure!(
+                InvalidInput,
+                "the input was not delivered whole: it has {oversized_count} {OVERSIZED_PICTURE_DESCRIPTION}"
+            ));
+        }
         let unconfirmed_count = if self.requires_all_frames { unconfirmed.count } else { unconfirmed.reliable_count };
         let unsent_count = self.skipped_count + self.trailing_count;
         let losses = [
@@ -83,4 +90,15 @@ impl Delivery {
         }
         Err(failure!(Unavailable, "the input was not delivered whole: {}", causes.join(", and ")))
     }
+}
+
+#[test]
+fn oversized_picture_fails_an_input_that_ends_and_is_a_warning_otherwise() {
+    let totals = Totals { damaged_input_count: 2, oversized_picture_count: 2, ..Totals::default() };
+    let mut delivery = Delivery::default();
+    assert!(delivery.check_losses(&totals, UnconfirmedFrames::default()).is_ok());
+    delivery.record_end_of_input();
+    let error = delivery.check_losses(&totals, UnconfirmedFrames::default()).unwrap_err().to_string();
+    assert!(error.contains("2 pictures above the limit of 1 MiB"), "{error}");
+    assert!(totals.to_string().starts_with("dropped 2 pictures above the limit of 1 MiB"), "{totals}");
 }

@@ -217,6 +217,7 @@ impl InputDecoder {
     pub fn update_totals(&self, totals: &mut Totals) {
         let stats = self.demultiplexer.get_stats();
         totals.damaged_input_count = self.earlier_totals.damaged_input_count + stats.damage_count;
+        totals.oversized_picture_count = self.earlier_totals.oversized_picture_count + stats.oversized_picture_count;
         totals.skipped_picture_count =
             self.earlier_totals.skipped_picture_count + stats.skipped_picture_count + self.orphan_count;
         totals.ignored_stream_count = self.earlier_totals.ignored_stream_count + stats.ignored_stream_count as u64;
