@@ -11,6 +11,7 @@ use crate::{PACKET_LENGTH, SYNC_BYTE};
 const TABLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A datagram that does not start with a packet needs this many packet headers to count as packets.
 const MIN_UNALIGNED_PACKET_COUNT: usize = 4;
+const MIN_UNALIGNED_LENGTH: usize = MIN_UNALIGNED_PACKET_COUNT * PACKET_LENGTH;
 /// The first datagrams wait at most this long, and for at most this many more, until they show their format.
 const DETECTION_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_UNDETECTED_COUNT: usize = 64;
@@ -39,7 +40,7 @@ fn is_packet(packet: &[u8]) -> bool {
 /// Returns whether `bytes` could be a part of a transport stream, but are too few to show it.
 fn is_inconclusive(bytes: &[u8]) -> bool {
     let fits_offset = |offset: usize| bytes[offset.min(bytes.len())..].chunks(PACKET_LENGTH).all(is_packet);
-    bytes.len() < MIN_UNALIGNED_PACKET_COUNT * PACKET_LENGTH
+    bytes.len() < MIN_UNALIGNED_LENGTH
         && examine_datagram(bytes) == Evidence::None
         && (0..PACKET_LENGTH).any(fits_offset)
 }
@@ -81,7 +82,10 @@ pub struct DatagramDetector {
     has_seen_table: bool,
     /// Until this time every datagram belongs to the stream.
     stream_end: Option<Instant>,
-    /// The first datagrams with their arrival times, while they are too short to show their format.
+    /// The last [`MIN_UNALIGNED_LENGTH`] bytes of the detected datagrams, with which a shorter datagram is examined.
+    recent_bytes: Vec<u8>,
+    /// The first datagrams, or the first after `stream_end`, with their arrival times, while they are too short to show
+    /// their format.
     undetected: Vec<(Instant, Vec<u8>)>,
     detected: VecDeque<(Vec<u8>, bool)>,
 }
@@ -90,10 +94,11 @@ impl DatagramDetector {
     /// Takes `datagram`, which arrived at `now`. A source that is already running can start with a packet's last bytes,
     /// so the first datagrams are judged together.
     pub fn push_datagram(&mut self, now: Instant, datagram: Vec<u8>) {
-        if self.has_started {
+        if self.has_started && self.stream_end.is_none_or(|end| now < end) {
             let is_transport_stream = self.is_transport_stream(now, &datagram);
-            return self.detected.push_back((datagram, is_transport_stream));
+            return self.release_datagram(datagram, is_transport_stream);
         }
+        self.recent_bytes.clear();
         self.undetected.push((now, datagram));
         let may_wait = now < self.undetected[0].0 + DETECTION_TIMEOUT && self.undetected.len() <= MAX_UNDETECTED_COUNT;
         if !may_wait || !is_inconclusive(&self.join_undetected()) {
@@ -107,7 +112,7 @@ impl DatagramDetector {
         let is_stream = self.is_transport_stream(now, &self.join_undetected());
         for (arrival, datagram) in std::mem::take(&mut self.undetected) {
             let is_transport_stream = is_stream || self.is_transport_stream(arrival, &datagram);
-            self.detected.push_back((datagram, is_transport_stream));
+            self.release_datagram(datagram, is_transport_stream);
         }
     }
 
@@ -116,13 +121,22 @@ impl DatagramDetector {
         self.detected.pop_front()
     }
 
+    fn release_datagram(&mut self, datagram: Vec<u8>, is_transport_stream: bool) {
+        self.recent_bytes.extend_from_slice(&datagram[datagram.len().saturating_sub(MIN_UNALIGNED_LENGTH)..]);
+        self.recent_bytes.drain(..self.recent_bytes.len().saturating_sub(MIN_UNALIGNED_LENGTH));
+        self.detected.push_back((datagram, is_transport_stream));
+    }
+
     fn join_undetected(&self) -> Vec<u8> {
         self.undetected.iter().flat_map(|(_, datagram)| datagram).copied().collect()
     }
 
     /// Returns whether `datagram`, which arrived at `now`, belongs to a transport stream.
     fn is_transport_stream(&mut self, now: Instant, datagram: &[u8]) -> bool {
-        let evidence = examine_datagram(datagram);
+        let mut evidence = examine_datagram(datagram);
+        if evidence == Evidence::None && (1..MIN_UNALIGNED_LENGTH).contains(&datagram.len()) {
+            evidence = examine_datagram(&[&self.recent_bytes, datagram].concat());
+        }
         let is_first = !std::mem::replace(&mut self.has_started, true);
         let is_resuming = self.has_seen_table && self.stream_end.is_some();
         self.has_seen_table |= evidence == Evidence::ProgramTable;
@@ -169,6 +183,21 @@ mod tests {
         let (table, media) = (create_packets([0x47, 0x40, 0, 0x10], 1), create_packets([0x47, 1, 0, 0x10], 8));
         let datagrams = [(0, &media[32..1504]), (0, b"tail"), (1, &table), (60, &media), (60, b"tail"), (70, b"text")];
         assert_eq!(classify_datagrams(&datagrams), [true, true, true, true, true, false]);
+    }
+
+    #[test]
+    fn stream_in_short_datagrams_outlasts_the_table_timeout_and_a_restart() {
+        let second = [create_packets([0x47, 0x40, 0, 0x10], 1), create_packets([0x47, 1, 0, 0x10], 20)].concat();
+        let stream = second.repeat(6);
+        for length in [50, 100, 150, 200, 500, 751] {
+            // The first encoder ends inside a packet.
+            let split_stream = |start_second: u64| {
+                let seconds = (0..).step_by(length).map(|offset| offset / second.len() as u64);
+                seconds.map(move |second| start_second + second).zip(stream[..stream.len() - 30].chunks(length))
+            };
+            let results = classify_datagrams(&Vec::from_iter(split_stream(0).chain(split_stream(60))));
+            assert_eq!(results.iter().position(|is_stream| !is_stream), None, "{length}");
+        }
     }
 
     #[test]
