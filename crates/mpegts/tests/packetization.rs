@@ -165,3 +165,27 @@ fn picture_that_waits_for_more_input_is_counted_when_discarded() {
     assert_eq!(std::iter::from_fn(|| demultiplexer.poll_units()).count(), 8);
     assert_eq!(demultiplexer.discard_input(), 1);
 }
+
+/// GStreamer writes this with `alignment=nal`.
+#[test]
+fn later_pes_packets_of_a_picture_may_state_its_decoding_time_as_presentation_time() {
+    let (mut multiplexer, mut stream) = (Multiplexer::default(), Vec::new());
+    let delays_us = [80_000, 120_000, 40_000].repeat(3);
+    for (index, nal_units) in create_pictures().into_iter().enumerate() {
+        for (nal_index, payload) in nal_units.into_iter().enumerate() {
+            let decode_delay_us = if nal_index == 0 { delays_us[index] } else { 0 };
+            let picture = Some(Picture { index: 0, decode_delay_us });
+            let unit = AccessUnit {
+                rendition: 1,
+                is_keyframe: true,
+                presentation_time_us: index as u64 * 40_000 + u64::from(decode_delay_us),
+                parameters: CodecParameters { program: PROGRAM, picture },
+                payload: payload.into(),
+            };
+            multiplexer.write_unit(&unit, &mut stream);
+        }
+    }
+    let (units, _) = demultiplex(&stream);
+    assert_eq!(Vec::from_iter(units.iter().map(|unit| unit.parameters.picture.unwrap().decode_delay_us)), delays_us);
+    assert!(units.windows(2).all(|pair| pair[1].get_decode_time_us() - pair[0].get_decode_time_us() == 40_000));
+}

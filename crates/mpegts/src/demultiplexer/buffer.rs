@@ -11,6 +11,15 @@ pub struct Timestamps {
     pub delay_ticks: u64,
 }
 
+impl Timestamps {
+    /// Returns whether these only restate `previous`. In each PES packet that continues a unit, some multiplexers repeat
+    /// its timestamps, and GStreamer states its decoding time as the presentation time.
+    fn is_repetition(self, previous: Self) -> bool {
+        self == previous
+            || (self.delay_ticks == 0 && self.presentation_ticks + previous.delay_ticks == previous.presentation_ticks)
+    }
+}
+
 /// What a PES packet states about the first unit that starts in it.
 #[derive(Clone, Copy, Default)]
 pub struct UnitHeader {
@@ -41,8 +50,9 @@ impl StreamBuffer {
     }
 
     pub fn start_packet(&mut self, mut header: UnitHeader) {
-        // Some multiplexers repeat a unit's timestamps in each PES packet that continues it.
-        header.timestamps.take_if(|timestamps| self.previous_timestamps.replace(*timestamps) == Some(*timestamps));
+        header.timestamps.take_if(|timestamps| {
+            self.previous_timestamps.replace(*timestamps).is_some_and(|previous| timestamps.is_repetition(previous))
+        });
         let offset = self.offset + self.bytes.len() as u64;
         match self.headers.back_mut() {
             Some((last_offset, last_header)) if *last_offset == offset => last_header.merge_header(header),
