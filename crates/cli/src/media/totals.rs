@@ -72,7 +72,10 @@ impl Totals {
             (self.undelivered_frame_count, "frames that no relay has confirmed"),
             (self.late_frame_count, "input frames that were late"),
             (self.overflow_datagram_count, "input datagrams that overflowed the receive buffer"),
-            (self.damaged_input_count - self.oversized_picture_count, "damaged parts of the MPEG-TS input"),
+            (
+                self.damaged_input_count.saturating_sub(self.oversized_picture_count),
+                "damaged parts of the MPEG-TS input",
+            ),
             (self.oversized_picture_count, OVERSIZED_PICTURE_DESCRIPTION),
             (
                 self.ignored_stream_count,
