@@ -31,9 +31,11 @@ fn declined_or_unusable_file_is_a_failure() {
     caller.wait_for_stderr("declined");
     assert_eq!(listener.get_events("file_failed")[0]["name"], "memo.pdf");
 
-    std::fs::File::create(cluster.get_path("large")).unwrap().set_len((1 << 30) + 1).unwrap();
+    // `assert_failure` reads every file outside subdirectories, and 1 GiB in memory makes each fork stall all tests.
+    std::fs::create_dir(cluster.get_path("files")).unwrap();
+    std::fs::File::create(cluster.get_path("files/large")).unwrap().set_len((1 << 30) + 1).unwrap();
     for (flags, cause) in [
-        ("--send-file large", "larger than 1 GiB"),
+        ("--send-file files/large", "larger than 1 GiB"),
         ("--send-file missing", "cannot read it"),
         ("--save-files missing", "--save-files"),
         ("--text-input memo.pdf", "not a pipe"),
