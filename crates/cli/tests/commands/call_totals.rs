@@ -2,8 +2,10 @@
 
 use std::fs::File;
 use std::io::{Read, Write};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use blindrelay_net::process::Signal;
 use blindrelay_proto::Entropy;
@@ -194,18 +196,20 @@ fn assert_no_input_from_before_the_call(is_suspended: bool) {
     }
     let script = "exec \"$0\" --json --passphrase-file prompt call listen --credential desk.key --input - --input-mode live < input";
     let mut listener = Process::spawn(cluster.create_command("sh", "-c").args([script, BINARY]));
-    let (mut input, start) = (File::create(cluster.get_path("input")).unwrap(), Instant::now());
+    let mut input = File::create(cluster.get_path("input")).unwrap();
     if is_suspended {
         // A producer that a full pipe has blocked has a backlog of its own, which needs `--input-command`.
         nix::fcntl::fcntl(&input, nix::fcntl::FcntlArg::F_SETPIPE_SZ(1 << 20)).unwrap();
     }
-    // It catches up at eight times real time, and ends with the listener.
+    let written_count = Arc::new(AtomicU32::new(0));
+    let producer_count = written_count.clone();
+    // It ends with the listener.
     std::thread::spawn(move || {
         (0u32..).try_for_each(|index| {
-            sleep((INTERVAL * index).saturating_sub(start.elapsed()).max(INTERVAL / 8));
+            sleep(INTERVAL);
             let mut frame = encode_frame(0);
             frame[4..8].copy_from_slice(&index.to_be_bytes());
-            input.write_all(&frame)
+            input.write_all(&frame).inspect(|()| producer_count.store(index + 1, Ordering::SeqCst))
         })
     });
     let enter_passphrase = || cluster.write_file("prompt", cluster.read_file("passphrase"));
@@ -215,16 +219,18 @@ fn assert_no_input_from_before_the_call(is_suspended: bool) {
         listener.send_signal(Signal::Stop);
     }
     let caller = cluster.spawn_process("call dial b.invite --video-kbps 0 --output -");
-    sleep(Duration::from_secs(3));
-    let resume_time = start.elapsed();
+    // These exceed a default pipe, so a listener that waits for its passphrase must not block the producer.
+    let expected_count = written_count.load(Ordering::SeqCst) + 150;
+    wait_until(|| written_count.load(Ordering::SeqCst) >= expected_count, || "the producer is blocked".to_owned());
+    let earlier_count = written_count.load(Ordering::SeqCst);
     if is_suspended {
         listener.send_signal(Signal::Continue)
     } else {
         enter_passphrase()
     }
     wait_until(|| caller.get_stdout().len() >= FRAME_LENGTH, || caller.get_stderr());
-    let capture_time = INTERVAL * u32::from_be_bytes(caller.get_stdout()[4..8].try_into().unwrap());
-    assert!(capture_time >= resume_time, "a call after {resume_time:?} got a frame of {capture_time:?}");
+    let index = u32::from_be_bytes(caller.get_stdout()[4..8].try_into().unwrap());
+    assert!(index >= earlier_count, "a call after {earlier_count} frames got frame {index}");
 }
 
 #[test]
