@@ -61,6 +61,8 @@ finish_jobs() {
     for name in "${failed_jobs[@]}"; do
         echo "error: the job $name failed. Its log ends with:"
         tail -n 40 "$LOG_DIRECTORY/$name.log"
+        # Cargo prints the results of later test binaries after those of a failed one.
+        sed -n '/^---- .* stdout ----$/,/^test result: FAILED/p' "$LOG_DIRECTORY/$name.log" | grep -vE '^ +([0-9]+:|at) ' | cut -c 1-400 | head -n 80 || true
     done
     ((${#failed_jobs[@]} == 0))
 }
