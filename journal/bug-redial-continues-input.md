@@ -1,4 +1,4 @@
-# A source continues its input in a new call (open)
+# A source continues its input in a new call
 
 An independent model found these with the real commands, each in 3 of 3 runs.
 
@@ -12,5 +12,9 @@ An independent model found these with the real commands, each in 3 of 3 runs.
 
 **Rejected without a build:** restarting the encoder at every handshake. A short outage causes one too, so that would cost audio and data frames in the same call, and fail files that survive today.
 
-**Next:** put the listener's call ID into the handshake's reply. A source then gets `Incoming` like a reporter, refuses frames until it has read that call's `Connected`, and the command's existing logic for a new recipient applies.
-`caller_restarts_its_encoder_when_another_listener_answers` and `file_that_another_listener_gets_the_remainder_of_is_a_failure` are expected to fail.
+**Rejected on paper:** a flag "same call" in the reply. If the answer to a first session is lost, the listener resumes a call that the source has never seen, and the source would take it for its previous one.
+A field in every sealed message also fails, because a frame can overtake the first message. A random ID would work, but the ID of the call's first hello costs no entropy and, in a first handshake, one byte.
+
+**Fix.** A reply to the current caller names the call's first hello, and the listener drops that session if the call ends before the confirmation. A source whose session belongs to another call gives up its
+pending reliable frames and reports `Redialed`. Like a reporter, it refuses frames until its owner has read that call's `Connected`, so the command's logic for a new recipient applies unchanged.
+A source's transfer progress still covers all its calls, so that `wait_for_receipts` cannot succeed after a loss.

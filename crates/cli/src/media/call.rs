@@ -126,7 +126,7 @@ struct Party {
     output: Output,
     /// A listener's invites, or `None` for a source.
     invites: Option<RefCell<InviteList>>,
-    /// The call of the last `Incoming` event.
+    /// The call of the last `Incoming` or `Redialed` event.
     incoming_call: Cell<Option<CallId>>,
     /// The value of `incoming_call` at the last `Connected` state.
     connected_call: Cell<Option<Option<CallId>>>,
@@ -136,7 +136,7 @@ struct Party {
     audio_length: Cell<usize>,
     /// The sum over all calls.
     unconfirmed_frame_count: Cell<u64>,
-    /// The reliable frames that were not confirmed in the calls before `connected_call`.
+    /// The reliable frames that were not confirmed in a listener's calls before `connected_call`.
     earlier_undelivered_count: Cell<u64>,
 }
 
@@ -327,7 +327,7 @@ impl Party {
     fn record_connection(&self) -> bool {
         let call = self.incoming_call.get();
         let previous_call = self.connected_call.replace(Some(call));
-        if let Some(ended_call) = previous_call.flatten().filter(|id| Some(*id) != call) {
+        if let Some(ended_call) = previous_call.flatten().filter(|id| Some(*id) != call && self.invites.is_some()) {
             let progress = self.call.get_handle(ended_call).get_transfer_progress();
             self.earlier_undelivered_count.update(|count| count + count_undelivered_frames(progress));
         }
@@ -441,6 +441,14 @@ impl Client for Party {
                 CallEvent::RelayChanged { address } => return Some(Update::RelayChanged { address }),
                 CallEvent::Carrier(event) => return Some(Update::Carrier(event)),
                 CallEvent::Incoming { call, .. } => self.incoming_call.set(Some(call)),
+                CallEvent::Redialed { call } => {
+                    self.incoming_call.set(Some(call));
+                    self.chat.close_chat().await;
+                    self.output.print_notice(
+                        json!({ "event": "redialed" }),
+                        "redialed: the reporter has lost the call, so this is a new one",
+                    );
+                }
                 CallEvent::RelayLimitReached { max_count } => warn_of_relay_limit(self.output, max_count),
                 CallEvent::BusyCaller { invite } => self.report_busy_caller(invite),
                 CallEvent::Unconfirmed { frame_count } => self.report_unconfirmed_frames(frame_count),

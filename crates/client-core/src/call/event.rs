@@ -77,6 +77,12 @@ pub enum CallEvent {
         /// The invite that the source used.
         invite: InviteId,
     },
+    /// The reporter has restarted, or has timed the call out, so the source is in a new call, possibly with another device.
+    /// `Ringing` or `Connected` follows. The pending reliable frames are given up, and input from before must not be sent.
+    Redialed {
+        /// Names the new call.
+        call: CallId,
+    },
     /// A source has dialed while the reporter was in another call.
     BusyCaller {
         /// The invite that the source used.
@@ -130,6 +136,26 @@ impl CallEvent {
         match self {
             Self::Frame(frame) | Self::TransferFrame { frame, .. } => Some(frame),
             _ => None,
+        }
+    }
+}
+
+/// Follows the events that an application has read, which may lag behind the party's current call.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PolledCalls {
+    /// The call of the last `Incoming` or `Redialed` event.
+    pub incoming: Option<CallId>,
+    /// The call of the last `Connected` state.
+    pub connected: Option<CallId>,
+}
+
+impl PolledCalls {
+    /// Records that the application has read `event`.
+    pub fn record_event(&mut self, event: &CallEvent) {
+        match event {
+            CallEvent::Incoming { call, .. } | CallEvent::Redialed { call } => self.incoming = Some(*call),
+            CallEvent::State(CallState::Connected { .. }) => self.connected = self.incoming,
+            _ => {}
         }
     }
 }

@@ -34,11 +34,9 @@ use blindrelay_transport::{LinkId, Tap};
 use zeroize::Zeroizing;
 
 use self::caller::Caller;
-pub use self::event::{CallEnd, CallEvent, CallState};
+pub use self::event::{CallEnd, CallEvent, CallState, PolledCalls};
 pub use self::host_network::HostNetwork;
 use self::host_network::NetworkMonitor;
-use self::listener::Listener;
-pub use self::listener::PolledCalls;
 use self::paths::PathSet;
 pub use self::relay_budget::RelayBudget;
 use self::sender::MediaSender;
@@ -57,7 +55,7 @@ const MIN_STALL: Duration = Duration::from_millis(150);
 
 enum Role {
     Caller(Box<Caller>),
-    Listener(Listener),
+    Listener,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -72,6 +70,9 @@ enum Phase {
 /// The state machine of a call party.
 pub struct CallNode {
     role: Role,
+    /// The current call. A source's first call has no identifier.
+    call: Option<CallId>,
+    polled_calls: PolledCalls,
     phase: Phase,
     connection: RelayConnection,
     /// A source's invite lists these relays and names. It is empty for a reporter.
@@ -145,7 +146,7 @@ impl CallNode {
         let admission = Admission::Credential(signer.credential);
         let membership = Membership { stream, admission, identity: signer.identity, profile: LinkRole::Call };
         let connection = RelayConnection::new(membership, trust, SelectorRole::CallParty, entropy);
-        let mut node = Self::new(Role::Listener(Listener::default()), connection, session, now);
+        let mut node = Self::new(Role::Listener, connection, session, now);
         node.select_relays();
         node
     }
@@ -153,6 +154,8 @@ impl CallNode {
     fn new(role: Role, connection: RelayConnection, session: CallSession, now: Now) -> Self {
         Self {
             role,
+            call: None,
+            polled_calls: PolledCalls::default(),
             phase: Phase::Running,
             sender: MediaSender::new(connection.stream()),
             transfers: TransferState::default(),
@@ -181,7 +184,7 @@ impl CallNode {
 
     /// Makes a reporter take its calls at a relay of `zone`, as its invites should state too.
     pub fn set_zone(&mut self, zone: Option<String>) {
-        if matches!(self.role, Role::Listener(_)) {
+        if matches!(self.role, Role::Listener) {
             self.connection.first_zone = zone;
             self.select_relays();
         }
@@ -203,15 +206,17 @@ impl CallNode {
         self.session.set_invites(invites);
     }
 
-    /// Returns a reporter's current call. A source has only one call, without an identifier.
+    /// Returns the current call. A source's first call has no identifier.
     pub fn get_call(&self) -> Option<CallId> {
-        match &self.role {
-            Role::Caller(_) => None,
-            Role::Listener(listener) => listener.call,
-        }
+        self.call
     }
 
-    /// Seals `frame` and returns its counter. A reporter is paused until its owner has polled the call's `Connected`.
+    /// Returns whether the party is a source.
+    pub fn is_caller(&self) -> bool {
+        matches!(self.role, Role::Caller(_))
+    }
+
+    /// Seals `frame` and returns its counter. A call with an identifier is paused until the owner has polled its `Connected`.
     ///
     /// A data frame joins the default transfer. Unlike [`send_reliable_frame`](Self::send_reliable_frame), this suits a live
     /// source that cannot wait: it accepts the frame even if later live frames then become stale behind it.
@@ -273,7 +278,8 @@ impl CallNode {
     }
 
     fn check_sending(&self) -> Result<(), SealError> {
-        let is_known = !matches!(&self.role, Role::Listener(listener) if !listener.can_send());
+        // Until the owner knows that the current call is connected, a frame was meant for another.
+        let is_known = self.call == self.polled_calls.connected;
         let can_send = self.phase != Phase::Ended && is_known && self.session.is_connected();
         can_send.then_some(()).ok_or(SealError::Paused)
     }
@@ -379,9 +385,7 @@ impl CallNode {
     pub fn poll_event(&mut self) -> Option<CallEvent> {
         let event = self.events.pop_front()?;
         self.transfers.polled_frame_count += u64::from(event.get_frame().is_some());
-        if let Role::Listener(listener) = &mut self.role {
-            listener.record_polled_event(&event);
-        }
+        self.polled_calls.record_event(&event);
         Some(event)
     }
 
@@ -437,7 +441,7 @@ impl CallNode {
             (Some(_), ..) => CallState::Reconnecting,
             _ if !is_served && self.state == CallState::Connecting => CallState::Connecting,
             (.., Role::Caller(caller)) => caller.get_dialing_state(now),
-            (.., Role::Listener(_)) => CallState::Waiting,
+            (.., Role::Listener) => CallState::Waiting,
         };
         self.set_state(state);
         let limit = self.relay_budget.get_binding_limit().filter(|_| matches!(self.state, CallState::NoRelay(_)));

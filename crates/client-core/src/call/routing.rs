@@ -49,7 +49,7 @@ impl CallNode {
 
     fn add_link(&mut self, now: Now, link: LinkId) {
         let Some(contact) = self.connection.selector.get_contact(link) else { return };
-        if matches!(self.role, Role::Listener(_)) {
+        if matches!(self.role, Role::Listener) {
             return self.paths.add_link(link, contact.key, Presence::Absent);
         }
         // A source expects the reporter, so that its first signal travels with the link's hello.
@@ -95,7 +95,7 @@ impl CallNode {
         let trust = &mut self.connection.trust;
         let relay_count = trust.manifest().map_or(0, |manifest| manifest.relays.len());
         let hash = self.paths.find_common_manifest(relay_count.min(RANKED_LINK_COUNT));
-        matches!(self.role, Role::Listener(_)) && hash.is_some_and(|hash| trust.select_fork(hash))
+        matches!(self.role, Role::Listener) && hash.is_some_and(|hash| trust.select_fork(hash))
     }
 
     fn handle_message(&mut self, now: Now, link: LinkId, message: Message) {
@@ -113,7 +113,7 @@ impl CallNode {
                 self.connection.report_progress(now.instant, link);
                 self.update_state(now.instant);
             }
-            (Role::Listener(_), Message::Request { mut route, payload }) if route.0.len() < Route::MAX_LENGTH => {
+            (Role::Listener, Message::Request { mut route, payload }) if route.0.len() < Route::MAX_LENGTH => {
                 route.0.push(link.0);
                 self.session.handle_signal(now, route, &payload);
             }
@@ -134,7 +134,7 @@ impl CallNode {
             (_, Message::Bridged) => path.is_bridged = true,
             (role, Message::Unbridged) => {
                 path.is_bridged = false;
-                if matches!(role, Role::Listener(_)) {
+                if matches!(role, Role::Listener) {
                     path.presence = Presence::Absent;
                 }
             }
@@ -165,7 +165,7 @@ impl CallNode {
             return;
         }
         let Some(path) = self.paths.get_mut(link) else { return };
-        if matches!(self.role, Role::Listener(_)) {
+        if matches!(self.role, Role::Listener) {
             if proposal.relay.is_some_and(|relay| relay != path.relay) {
                 return self.connection.endpoint.counters_mut().increment("call_proposal_redirected");
             }
@@ -181,7 +181,7 @@ impl CallNode {
     pub(super) fn update_link_count(&mut self, now: Instant) {
         let min_count = match &self.role {
             Role::Caller(caller) => caller.get_link_count(now),
-            Role::Listener(_) => RANKED_LINK_COUNT,
+            Role::Listener => RANKED_LINK_COUNT,
         };
         self.paths.update_link_count(now, min_count, &mut self.connection);
     }

@@ -8,6 +8,7 @@ use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::Message;
 use blindrelay_transport::LinkId;
 
+use super::listener::forget_source;
 use super::sender::MediaSender;
 use super::{CallEnd, CallEvent, CallNode, CallState, Phase, Role};
 
@@ -47,7 +48,7 @@ impl CallNode {
             }
             let message = match self.role {
                 Role::Caller(_) => Message::Request { route, payload },
-                Role::Listener(_) => Message::Reply { route, payload },
+                Role::Listener => Message::Reply { route, payload },
             };
             if let Some(link) = link {
                 self.connection.endpoint.send(link, &message);
@@ -103,10 +104,13 @@ impl CallNode {
             }
             e2ee::CallEvent::SessionGap { frame_count } => CallEvent::Gap { frame_count },
             e2ee::CallEvent::Incoming { call, invite } => {
-                if let Role::Listener(listener) = &mut self.role {
-                    listener.start_call(call, &mut self.paths);
-                }
+                self.call = Some(call);
+                forget_source(&mut self.paths);
                 CallEvent::Incoming { call, invite }
+            }
+            e2ee::CallEvent::Redialed { call } => {
+                self.call = Some(call);
+                CallEvent::Redialed { call }
             }
             e2ee::CallEvent::BusyCaller { invite } => CallEvent::BusyCaller { invite },
             e2ee::CallEvent::Unconfirmed { frame_count } => CallEvent::Unconfirmed { frame_count },
@@ -160,11 +164,11 @@ impl CallNode {
         self.call_state = None;
         self.last_keyframe_request = None;
         self.sender = MediaSender::new(self.connection.stream());
-        if matches!(self.role, Role::Listener(_)) {
-            self.reset_progress();
+        if self.is_caller() {
+            return self.abort(CallEnd::Session(reason));
         }
-        let Role::Listener(listener) = &mut self.role else { return self.abort(CallEnd::Session(reason)) };
-        listener.call = None;
+        self.reset_progress();
+        self.call = None;
         self.paths.reset_selection(&mut self.connection);
         self.set_state(CallState::Ended(CallEnd::Session(reason)));
         match self.phase {

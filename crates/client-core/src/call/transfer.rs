@@ -11,7 +11,7 @@ use super::{CallNode, RECONNECTING_TIMEOUT};
 const MAX_LIVE_BACKLOG: Duration = Duration::from_millis(50);
 const MAX_BULK_BACKLOG: Duration = Duration::from_millis(200);
 
-/// Gets the progress of the reliable frames of a call, which is `None` for a source.
+/// Gets the progress of the reliable frames of a call, or under `None` that of all calls of a source.
 pub type TransferObserver = Box<dyn Fn(Option<CallId>, TransferProgress) + Send>;
 /// Returns how many `Frame` and `TransferFrame` events the application has read.
 pub type ReadCounter = Box<dyn Fn() -> u64 + Send>;
@@ -55,7 +55,7 @@ impl CallNode {
         Ok(index)
     }
 
-    /// Returns what has become of the reliable frames of the current call.
+    /// Returns what has become of the reliable frames of a reporter's current call, or of all calls of a source.
     pub fn get_transfer_progress(&self) -> TransferProgress {
         self.session.get_transfer_progress().subtract_settled(self.transfers.earlier_progress)
     }
@@ -101,7 +101,7 @@ impl CallNode {
         let progress = self.get_transfer_progress();
         let has_changed = std::mem::replace(&mut self.transfers.reported_progress, progress) != progress;
         if let Some(observer) = self.transfers.observer.as_ref().filter(|_| has_changed || has_sealed) {
-            observer(self.get_call(), progress);
+            observer(self.call.filter(|_| !self.is_caller()), progress);
         }
     }
 

@@ -55,7 +55,7 @@ impl From<&NetworkOptions> for CallOptions {
 
 /// A source, or a reporter's line. Dropping it hangs up in the background; [`close`](Self::close) also waits.
 ///
-/// A reporter's methods act on the call that the application last learned of from [`next_event`](Self::next_event),
+/// The methods act on the call that the application last learned of from [`next_event`](Self::next_event),
 /// and never on a later one. [`get_handle`](Self::get_handle) names a call explicitly.
 ///
 /// ```no_run
@@ -71,6 +71,7 @@ pub struct Call {
 
 /// What a [`Call`] shares with its handles.
 struct SharedState {
+    is_caller: bool,
     waits_for_recovery: bool,
     dropped_picture_count: AtomicU64,
     progress: watch::Receiver<ProgressHistory>,
@@ -120,8 +121,10 @@ impl Call {
         let interface = options.interface.as_deref().map(Interface::find).transpose()?;
         let (progress_sender, progress) = watch::channel(ProgressHistory::new());
         let read_count = Arc::<AtomicU64>::default();
+        let mut is_caller = false;
         let create_party = |now: Now, entropy| {
             let mut node = create_node(now, entropy);
+            is_caller = node.is_caller();
             let mut budget = options.relay_budget.clone();
             let confinement = Confinement::new(interface.clone(), options.network.bind_address);
             if confinement.is_confined() {
@@ -145,6 +148,7 @@ impl Call {
         };
         let driver = Driver::spawn_client(&options.network, interface.as_ref(), bootstrap, create_party)?;
         let shared = SharedState {
+            is_caller,
             waits_for_recovery: options.waits_for_recovery,
             dropped_picture_count: AtomicU64::new(0),
             progress,
@@ -152,7 +156,7 @@ impl Call {
         Ok(Self { driver: Arc::new(driver), polled_calls: Mutex::default(), read_count, shared: Arc::new(shared) })
     }
 
-    /// Returns the handle of the `call` of a [`CallEvent::Incoming`].
+    /// Returns the handle of the `call` of a [`CallEvent::Incoming`] or [`CallEvent::Redialed`].
     pub fn get_handle(&self, call: CallId) -> CallHandle {
         self.create_handle(Some(call))
     }
@@ -184,7 +188,8 @@ impl Call {
     /// Encrypts `frame`, queues it for the other party, and returns its counter. It first waits while the link
     /// to the relay is more than 0.5 s behind. A data frame is a [reliable](Self::send_reliable_frame) one of the default transfer.
     ///
-    /// It fails with [`SealError::Paused`] without a connected call, and until a reporter has read that call's `Connected`.
+    /// It fails with [`SealError::Paused`] without a connected call, and after `Incoming` or `Redialed` until that call's
+    /// `Connected` has been read.
     pub async fn send_frame(&self, frame: impl Into<OutgoingFrame>) -> Result<u64, Error> {
         self.get_connected_handle().send_frame(frame).await
     }
@@ -226,7 +231,7 @@ impl Call {
         self.get_connected_handle().wait_for_receipts().await
     }
 
-    /// Returns what has become of the reliable frames of the call, also after its end.
+    /// Returns what has become of the reliable frames of a reporter's call or of all calls of a source, also after the end.
     pub fn get_transfer_progress(&self) -> TransferProgress {
         self.get_connected_handle().get_transfer_progress()
     }
@@ -244,6 +249,9 @@ impl Call {
 
     /// Ends the call once its last frames have arrived, or declines it. A reporter goes on listening, and a source ends.
     pub async fn hang_up(&self) -> Result<(), Error> {
+        if self.shared.is_caller {
+            return self.driver.call(CallNode::hang_up).await;
+        }
         let call = self.lock_polled_calls().incoming;
         self.create_handle(call).hang_up().await
     }
@@ -289,12 +297,12 @@ impl Drop for Call {
     }
 }
 
-/// One call of a reporter. Once that call has ended, frames fail with [`SealError::Paused`] and the other methods do
+/// One call of a party. Once that call has ended, frames fail with [`SealError::Paused`] and the other methods do
 /// nothing. Dropping the handle does not end the call, and holding it does not keep the [`Call`] running.
 #[derive(Clone)]
 pub struct CallHandle {
     driver: Weak<Driver<CallNode>>,
-    /// `None` for the only call of a source.
+    /// `None` for the first call of a source.
     call: Option<CallId>,
     shared: Arc<SharedState>,
 }
@@ -391,7 +399,8 @@ impl CallHandle {
     }
 
     fn find_progress(&self, history: &ProgressHistory) -> TransferProgress {
-        history.iter().find(|(call, _)| *call == self.call).map(|(_, progress)| *progress).unwrap_or_default()
+        let expected_call = self.call.filter(|_| !self.shared.is_caller);
+        history.iter().find(|(call, _)| *call == expected_call).map(|(_, progress)| *progress).unwrap_or_default()
     }
 
     /// See [`Call::send_renditions`].

@@ -240,3 +240,25 @@ fn listener_accepts_the_data_frames_of_a_pause_that_is_no_restore() {
         assert_no_loss_in_pause(call, pause_ms);
     }
 }
+
+#[test]
+fn caller_sends_nothing_of_a_timed_out_call_in_the_next() {
+    // A frame from the start of the outage is sealed. A later one stays queued, because the listener is not heard.
+    for delay_ms in [0, 5000] {
+        let mut call = Call::connect(1, LinkProfile::default());
+        let create_frame = |text: &'static str| Frame { track: Track::Data, is_keyframe: false, payload: text.into() };
+        call.network.parties[CALLER].is_partitioned = true;
+        call.network.run_for(delay_ms);
+        call.network.parties[CALLER].node.node_mut().send_frame(call.network.now, create_frame("old")).unwrap();
+        call.network.run_for(17_000);
+        call.network.parties[CALLER].is_partitioned = false;
+        call.network.run_for(5000);
+        call.network.parties[CALLER].node.node_mut().send_frame(call.network.now, create_frame("new")).unwrap();
+        call.network.run_for(2000);
+        let frames = call.network.events[LISTENER].iter().filter_map(CallEvent::get_frame);
+        assert_eq!(Vec::from_iter(frames.map(|received| &received.frame.payload[..])), [b"new"]);
+        call.sent_counts[CALLER] = 2;
+        assert_eq!(call.get_totals(CALLER).unconfirmed_count, 1);
+        assert!(call.network.events[CALLER].iter().any(|event| matches!(event, CallEvent::Redialed { .. })));
+    }
+}

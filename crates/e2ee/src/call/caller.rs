@@ -11,6 +11,7 @@ use super::handshake::{CallRequest, CallerToken, Initiation};
 use super::session::{Context, LAPSE_TIMEOUT, Session};
 use super::signal::{Answer, Body, CallEnd, CallSignal, HelloId, REFUSAL_CONTEXT, compute_hello_id, encode_refusal};
 use super::slot::CallSlot;
+use super::{CallEvent, CallId};
 use crate::output::SignalError;
 
 const FIRST_RETRY_INTERVAL: Duration = Duration::from_millis(400);
@@ -43,6 +44,10 @@ pub struct Caller {
     round_trip: Duration,
     /// A finished handshake that the listener has not taken as its call.
     pending: Option<Session>,
+    /// The first hellos of the calls to which `pending` and the current session belong.
+    pending_call: HelloId,
+    current_call: Option<HelloId>,
+    redial_count: u64,
     /// When the listener first refused for a reason that is retried.
     refused_since: Option<Instant>,
 }
@@ -59,6 +64,9 @@ impl Caller {
             next_hello: Instant::ZERO,
             round_trip: Duration::ZERO,
             pending: None,
+            pending_call: HelloId::default(),
+            current_call: None,
+            redial_count: 0,
             refused_since: None,
         }
     }
@@ -103,7 +111,8 @@ impl Caller {
         context: &mut Context,
     ) -> Result<(), SignalError> {
         let hello = self.hellos.iter_mut().find(|hello| hello.id == *hello_id).ok_or(SignalError::Duplicate)?;
-        let secrets = hello.initiation.finish(message)?;
+        let (secrets, resumed_call) = hello.initiation.finish(message)?;
+        self.pending_call = resumed_call.unwrap_or(*hello_id);
         let mut session = Session::new(now, hello.sent_at, true, self.invite, &secrets, context);
         self.round_trip = (now - hello.sent_at).min(SILENCE_TIMEOUT);
         self.cancel_hellos();
@@ -185,6 +194,11 @@ impl Caller {
             self.cancel_hellos();
             self.refused_since = None;
             session.answer = answer;
+            if self.current_call.replace(self.pending_call).is_some_and(|call| call != self.pending_call) {
+                slot.transfers.handle_redial(context);
+                self.redial_count += 1;
+                context.output.push_event(CallEvent::Redialed { call: CallId(self.redial_count) });
+            }
             slot.set_session(now, session, self.token.clone(), context);
         }
     }

@@ -7,6 +7,7 @@ use blindrelay_proto::{Entropy, ExchangeKey, Identity, InviteId, codec};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
+use super::signal::HelloId;
 use crate::output::SignalError;
 
 /// A secret that a caller draws when it dials and repeats in each handshake. Other holders of the invite lack it, so
@@ -58,39 +59,46 @@ impl Initiation {
         Some((Self { noise, decapsulation_key }, message))
     }
 
-    /// Returns the secrets that the listener's `reply` completes.
-    pub fn finish(&mut self, reply: &[u8]) -> Result<SessionSecrets, SignalError> {
-        let ciphertext = self.noise.read_message(reply).map_err(|_| SignalError::Unauthentic)?;
-        let kem_secret = self.decapsulation_key.decapsulate(&ciphertext).map_err(|_| SignalError::Malformed)?;
-        Ok(combine_secrets(&self.noise.split(), &kem_secret))
+    /// Returns the secrets that the listener's `reply` completes, and the first hello of the call that it resumes.
+    pub fn finish(&mut self, reply: &[u8]) -> Result<(SessionSecrets, Option<HelloId>), SignalError> {
+        let payload = self.noise.read_message(reply).map_err(|_| SignalError::Unauthentic)?;
+        let (resumed_call, ciphertext) = codec::decode_prefix(&payload).map_err(|_| SignalError::Malformed)?;
+        let kem_secret = self.decapsulation_key.decapsulate(ciphertext).map_err(|_| SignalError::Malformed)?;
+        Ok((combine_secrets(&self.noise.split(), &kem_secret), resumed_call))
     }
 }
 
 /// A listener's finished handshake.
 pub struct Response {
     pub request: CallRequest,
+    /// The first hello of the call that the reply resumes.
+    pub resumed_call: Option<HelloId>,
     pub reply: Vec<u8>,
     pub secrets: SessionSecrets,
 }
 
 impl Response {
-    /// Answers the caller's first `message`.
+    /// Answers the caller's first `message`. `find_call` returns the first hello of the current call if a token is its caller's.
     pub fn new(
         invite: &InviteId,
         identity: &Identity,
         psk: &[u8; 32],
         message: &[u8],
+        find_call: impl FnOnce(&CallerToken) -> Option<HelloId>,
         entropy: &mut Entropy,
     ) -> Result<Self, SignalError> {
         let pattern = Pattern::NkResponder { identity, psk: Some(psk) };
         let mut noise = Handshake::new(pattern, &encode_prologue(invite), entropy);
         let payload = noise.read_message(message).map_err(|_| SignalError::Unauthentic)?;
-        let (request, encapsulation_key) = codec::decode_prefix(&payload).map_err(|_| SignalError::Malformed)?;
+        let (request, encapsulation_key) =
+            codec::decode_prefix::<CallRequest>(&payload).map_err(|_| SignalError::Malformed)?;
         let randomness = Zeroizing::new(entropy.generate_array());
         let (ciphertext, kem_secret) =
             encapsulate(encapsulation_key, &randomness).map_err(|_| SignalError::Malformed)?;
-        let reply = noise.write_message(&ciphertext).map_err(|_| SignalError::Unauthentic)?;
-        Ok(Self { request, reply, secrets: combine_secrets(&noise.split(), &kem_secret) })
+        let resumed_call = find_call(&request.token);
+        let payload = [&codec::encode(&resumed_call)[..], &ciphertext].concat();
+        let reply = noise.write_message(&payload).map_err(|_| SignalError::Unauthentic)?;
+        Ok(Self { request, resumed_call, reply, secrets: combine_secrets(&noise.split(), &kem_secret) })
     }
 }
 
@@ -127,11 +135,11 @@ mod tests {
             let mut entropy = Entropy::from_seed(2);
             let (mut initiation, message) =
                 Initiation::new(&invite, &listener.public().exchange, &[7; 32], &request, &mut entropy).unwrap();
-            let response = Response::new(&invite, &listener, &[7; 32], &message, &mut entropy).unwrap();
+            let response = Response::new(&invite, &listener, &[7; 32], &message, |_| None, &mut entropy).unwrap();
             if !has_kem_key {
                 initiation.decapsulation_key = DecapsulationKey::from_seed(&[0; 64]);
             }
-            let secrets = initiation.finish(&response.reply).unwrap();
+            let (secrets, _) = initiation.finish(&response.reply).unwrap();
             [secrets.sending == response.secrets.receiving, secrets.receiving == response.secrets.sending]
         };
         assert_eq!(run_handshake(true), [true; 2]);

@@ -40,6 +40,8 @@ struct Candidate {
     session: Session,
     token: CallerToken,
     hello_id: HelloId,
+    /// The first hello of the call that `reply` names.
+    resumed_call: Option<HelloId>,
     reply: Bytes,
     has_found_busy: bool,
 }
@@ -64,6 +66,8 @@ pub struct Listener {
     /// The newest call, and when it stops ringing.
     call: CallId,
     ring_deadline: Instant,
+    /// The hello by which the caller knows the newest call.
+    first_hello: HelloId,
 }
 
 /// Returns the last token of `route`, which names the listener's own link. No relay can choose it.
@@ -86,6 +90,7 @@ impl Listener {
             silence_start: Instant::ZERO,
             call: CallId(0),
             ring_deadline: Instant::ZERO,
+            first_hello: HelloId::default(),
         }
     }
 
@@ -171,8 +176,9 @@ impl Listener {
                 return Ok(());
             }
         };
-        let Response { request, reply, secrets } =
-            Response::new(&invite, &self.identity, psk, message, &mut context.entropy)?;
+        let find_call = |token: &CallerToken| slot.is_current_caller(invite, token).then_some(self.first_hello);
+        let Response { request, resumed_call, reply, secrets } =
+            Response::new(&invite, &self.identity, psk, message, find_call, &mut context.entropy)?;
         if self.is_call_of_another_listener(now.instant, invite, &request, slot) {
             context.output.counters.increment("call_of_another_listener");
             return Ok(());
@@ -185,7 +191,14 @@ impl Listener {
         }
         let mut session = Session::new(now.instant, now.instant, false, invite, &secrets, context);
         session.route = route;
-        self.candidates.push_back(Candidate { session, token: request.token, hello_id, reply, has_found_busy: false });
+        self.candidates.push_back(Candidate {
+            session,
+            token: request.token,
+            hello_id,
+            resumed_call,
+            reply,
+            has_found_busy: false,
+        });
         Ok(())
     }
 
@@ -252,6 +265,11 @@ impl Listener {
             return Ok(());
         }
         let is_resumption = slot.is_current_caller(invite, &candidate.token);
+        // The call has timed out since the reply, so the caller would take a new call for the old one.
+        if candidate.resumed_call.is_some_and(|first_hello| !is_resumption || first_hello != self.first_hello) {
+            self.candidates.remove(index);
+            return Err(SignalError::Stale);
+        }
         if !is_line_free && !is_resumption {
             candidate.session.send(now, Body::Response { challenge_timestamp_ms: message.timestamp_ms }, context);
             if !candidate.has_found_busy {
@@ -268,7 +286,8 @@ impl Listener {
 
     /// Makes the confirmed candidate `index` the session of the current call, or of a new one.
     fn connect_candidate(&mut self, now: Instant, index: usize, slot: &mut CallSlot, context: &mut Context) {
-        let Candidate { mut session, token, .. } = self.take_candidate(index);
+        let Candidate { mut session, token, hello_id, resumed_call, .. } = self.take_candidate(index);
+        self.first_hello = resumed_call.unwrap_or(hello_id);
         let invite = session.invite;
         let is_resumption = slot.is_current_caller(invite, &token);
         session.answer = match slot.get_session() {

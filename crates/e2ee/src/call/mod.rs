@@ -36,7 +36,7 @@ use crate::output::{Output, SignalError, decode_signal};
 
 const KEYFRAME_REQUEST_INTERVAL: Duration = Duration::from_millis(300);
 
-/// Names one call of a listener. A call keeps it across reconnections, and no other call gets it.
+/// Names one call of a party. A call keeps it across reconnections, and no other call of that party gets it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct CallId(u64);
 
@@ -59,6 +59,11 @@ pub enum CallEvent {
         call: CallId,
         /// The caller's invite.
         invite: InviteId,
+    },
+    /// A caller's listener has lost the call, and has taken a new one. `Ringing` or `Connected` follows.
+    Redialed {
+        /// Names the new call.
+        call: CallId,
     },
     /// A holder of `invite` has found the listener in another call.
     BusyCaller {

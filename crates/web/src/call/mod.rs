@@ -183,6 +183,11 @@ impl CallParty {
         }
     }
 
+    fn end_call(&mut self) {
+        self.chat.end_call();
+        self.converter = MediaConverter::default();
+    }
+
     fn handle_event(&mut self, event: CallEvent) -> Option<Result<JsValue, JsValue>> {
         let event = match event {
             CallEvent::Frame(frame) | CallEvent::TransferFrame { frame, .. } => {
@@ -200,10 +205,13 @@ impl CallParty {
             }
             CallEvent::State(state) => {
                 if matches!(state, CallState::Ended(_)) {
-                    self.chat.end_call();
-                    self.converter = MediaConverter::default();
+                    self.end_call();
                 }
                 state.into()
+            }
+            CallEvent::Redialed { .. } => {
+                self.end_call();
+                return None;
             }
             CallEvent::Incoming { invite, .. } => PartyEvent::Incoming { invite: invite.to_string() },
             CallEvent::BusyCaller { invite } => PartyEvent::BusyCaller { invite: invite.to_string() },

@@ -158,7 +158,6 @@ fn reliable_frame_that_the_output_refuses_fails_its_receiver() {
 }
 
 #[test]
-#[should_panic(expected = "the encoder of the first call")]
 fn caller_restarts_its_encoder_when_another_listener_answers() {
     let cluster = start_cluster();
     let listener = cluster.spawn_process("call listen --output -");
@@ -171,7 +170,6 @@ fn caller_restarts_its_encoder_when_another_listener_answers() {
 }
 
 #[test]
-#[should_panic(expected = "the file is split")]
 fn file_that_another_listener_gets_the_remainder_of_is_a_failure() {
     let cluster = start_cluster();
     let listener = cluster.spawn_process("call listen --output -");

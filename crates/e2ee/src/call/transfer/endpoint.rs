@@ -47,6 +47,14 @@ impl TransferEndpoint {
         self.report_undelivered_frames(context);
     }
 
+    /// Keeps the pending frames out of a caller's new call. A stream's `Resumption` does that after a last receipt.
+    pub fn handle_redial(&mut self, context: &mut Context) {
+        if !self.sender.has_stream() {
+            self.sender.abandon_frames();
+            self.report_undelivered_frames(context);
+        }
+    }
+
     /// Drops the counts of an ended call, which the next caller must not learn.
     pub fn forget_peer(&mut self) {
         self.sender.accepted_count = 0;

@@ -216,6 +216,10 @@ impl TransferSender {
         }
     }
 
+    pub fn has_stream(&self) -> bool {
+        self.stream.is_some()
+    }
+
     /// Returns the incarnation of the stream's last session, until the peer has said whether `session` continues that call.
     pub fn get_interrupted_incarnation(&self, session: &Session) -> Option<u64> {
         self.stream.as_ref().map(|stream| stream.incarnation).filter(|number| *number != session.get_incarnation())

@@ -45,6 +45,10 @@ impl Party {
         self.events.iter().filter(|event| matches!(event, CallEvent::Incoming { .. })).count()
     }
 
+    pub fn count_redials(&self) -> usize {
+        self.events.iter().filter(|event| matches!(event, CallEvent::Redialed { .. })).count()
+    }
+
     pub fn get_end(&self) -> Option<CallEnd> {
         self.events.iter().find_map(|event| if let CallEvent::Ended(reason) = event { Some(*reason) } else { None })
     }

@@ -65,6 +65,24 @@ fn caller_reconnects_to_a_restarted_listener_with_a_new_safety_code() {
     assert_eq!(line.parties[LISTENER].get_safety_codes(), codes[1..]);
     assert_ne!(codes[0], codes[1]);
     assert!(line.parties[LISTENER].count_frames() > 0 && line.parties[1].count_frames() > 80);
+    assert_eq!(line.parties[1].count_redials(), 1);
+}
+
+/// The listener's timeout falls before, into and after the caller's handshake.
+#[test]
+fn caller_reports_a_redial_exactly_if_the_listener_has_started_a_new_call() {
+    let redial_counts = (14_700..15_100).step_by(40).map(|suspension_ms| {
+        let mut line = Line::connect();
+        line.parties[1].is_suspended = true;
+        line.run(suspension_ms);
+        line.parties[1].is_suspended = false;
+        line.run(3000);
+        assert_eq!(line.parties[1].get_safety_codes().len(), 2, "after {suspension_ms} ms");
+        let redial_count = line.parties[1].count_redials();
+        assert_eq!(redial_count + 1, line.parties[LISTENER].count_calls(), "after {suspension_ms} ms");
+        redial_count
+    });
+    assert_eq!(std::collections::BTreeSet::from_iter(redial_counts), [0, 1].into());
 }
 
 #[test]
