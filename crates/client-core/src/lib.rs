@@ -3,6 +3,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 #![warn(clippy::exhaustive_enums)]
 
+pub mod audience;
 mod bitrate;
 mod call;
 pub mod chat;
@@ -24,7 +25,7 @@ pub use call::{
 pub use distributor::{ChannelFault, ChannelStatus, DistributorConfig, DistributorNode};
 pub use publisher::{
     InputMode, InputObserver, InputStats, PublisherConfig, PublisherEnd, PublisherEvent, PublisherNode, PublisherState,
-    PublisherStatus, UplinkStatus,
+    PublisherStatus, UplinkHealth, UplinkStatus,
 };
 pub use relay_connection::RelayFault;
 pub use suspension::RestoreCheck;

@@ -24,9 +24,11 @@ mod wrap;
 
 pub use audit::KeyLog;
 pub use broadcast::{
-    AcceptedSender, Announcement, BroadcastReceiver, BroadcastSender, Distributor, DistributorReport, FRESHNESS_WINDOW,
-    HandshakeJob, HandshakeResult, KeyStreamRequest, KeyStreamSender, Offer, OfferHandshake, OfferSession,
-    ReceiverEvent, Refusal, SenderEvent, SenderStats, SliceError, StreamOrigin, split_hello,
+    AcceptedSender, Announcement, BroadcastReceiver, BroadcastSender, Distributor, DistributorMessage,
+    DistributorReport, FRESHNESS_WINDOW, HandshakeJob, HandshakeResult, KeyStreamRequest, KeyStreamSender, Offer,
+    OfferHandshake, OfferSession, QUESTION_INTERVAL, QuestionBatch, QuestionId, QuestionPath, QuestionRequest,
+    QuestionState, ReceiverEvent, Refusal, SealedQuestion, SenderEvent, SenderMessage, SenderStats, SliceError,
+    StreamOrigin, split_hello,
 };
 pub use call::{
     AnswerMode, CallEnd, CallEvent, CallId, CallSession, KEEP_ALIVE_INTERVAL, OutputCheck, PathProposal, SafetyCode,

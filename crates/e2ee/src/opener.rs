@@ -16,7 +16,7 @@ use crate::audit::Auditor;
 use crate::epoch::{Epoch, split_key_id};
 use crate::frame::{Frame, Position, ReceivedFrame};
 use crate::gap_counter::GapCounter;
-use crate::plaintext::{Trailer, decode_plaintext};
+use crate::plaintext::{Trailer, decode_extended_plaintext};
 
 /// The most generations whose keys are held.
 const MAX_GENERATION_COUNT: usize = 64;
@@ -54,6 +54,7 @@ pub struct FrameOpener {
     /// Those of the last accepted frame.
     pub trailer: Trailer,
     pub age: Duration,
+    pub extensions: Option<Bytes>,
     /// An earlier run may have accepted the frames with a lower timestamp.
     pub first_timestamp_ms: u64,
     /// The end of a suspension, until the sender's timestamp of that instant is bounded. No frame is accepted meanwhile.
@@ -81,6 +82,7 @@ impl FrameOpener {
             newest_timestamp_ms: None,
             trailer: Trailer::default(),
             age: Duration::ZERO,
+            extensions: None,
             first_timestamp_ms: 0,
             resumed_at: None,
             incarnation,
@@ -192,8 +194,10 @@ impl FrameOpener {
         // The library retains a call's reliable frames, whereas a live frame passes straight to the application.
         let is_retained = self.echo_origin.is_some() && header.track == Track::Data;
         let plaintext = if is_retained { Bytes::from_owner(Zeroizing::new(plaintext)) } else { plaintext.into() };
-        let (description, payload, trailer) = decode_plaintext(plaintext).ok_or(OpenError::Malformed)?;
+        let (description, payload, trailer, extensions) =
+            decode_extended_plaintext(plaintext).ok_or(OpenError::Malformed)?;
         self.accept_frame(now, header, counter, trailer, Duration::ZERO)?;
+        self.extensions = extensions;
         Ok(ReceivedFrame {
             is_reliable: false,
             frame: Frame { track: header.track, is_keyframe: header.is_keyframe, payload },

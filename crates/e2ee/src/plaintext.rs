@@ -4,6 +4,7 @@
 //! proves that the frame was sealed after that, which makes each such frame the answer to a challenge (I7).
 //! Once a session has carried reliable frames, the echo is followed by the count of their segments, and while some of
 //! the default transfer are under way, by the count of the reliable frames that precede the frame.
+//! A broadcast's frame may have extensions after a trailer of zeros.
 
 use blindrelay_proto::codec;
 use bytes::{Buf, Bytes};
@@ -74,19 +75,34 @@ pub fn encode_plaintext(frame: &OutgoingFrame, trailer: Trailer, plaintext: &mut
     plaintext.resize(length, 0);
 }
 
+/// Like [`encode_plaintext`] for a broadcast's frame, with `extensions` between an empty trailer and the padding.
+pub fn encode_extended_plaintext(frame: &OutgoingFrame, extensions: &[u8], plaintext: &mut Vec<u8>) {
+    plaintext.zeroize();
+    plaintext.reserve(frame.get_content_length() + MAX_PLAINTEXT_OVERHEAD + extensions.len());
+    encode_plaintext(&OutgoingFrame { padded_length: 0, ..frame.clone() }, Trailer::default(), plaintext);
+    plaintext.extend([0; MIN_TRAILER_LENGTH].iter().chain(extensions));
+    plaintext.resize(plaintext.len().max(frame.padded_length), 0);
+}
+
 /// Returns the description, the payload and the trailer in `plaintext`.
-pub fn decode_plaintext(mut plaintext: Bytes) -> Option<(FrameDescription, Bytes, Trailer)> {
+pub fn decode_plaintext(plaintext: Bytes) -> Option<(FrameDescription, Bytes, Trailer)> {
+    decode_extended_plaintext(plaintext).map(|(description, payload, trailer, _)| (description, payload, trailer))
+}
+
+/// Like [`decode_plaintext`], and also returns the extensions with the padding after them, if there are any.
+pub fn decode_extended_plaintext(mut plaintext: Bytes) -> Option<(FrameDescription, Bytes, Trailer, Option<Bytes>)> {
     let ((presentation_time_us, codec_parameters, payload), padding): ((_, _, &[u8]), _) =
         codec::decode_prefix(&plaintext).ok()?;
     let description =
         FrameDescription { presentation_time_us, codec_parameters: plaintext.slice_ref(codec_parameters) };
     let (echo_offset_ms, remainder) = codec::decode_prefix(padding).unwrap_or_default();
-    let (trailer, _) = Trailer::decode_mark(echo_offset_ms, remainder);
+    let (trailer, remainder) = Trailer::decode_mark(echo_offset_ms, remainder);
+    let extensions = remainder.first().is_some_and(|byte| *byte != 0).then(|| plaintext.slice_ref(remainder));
     // Unlike a slice, this allocates no reference count for a frame without padding and parameters.
     let payload_length = payload.len();
     plaintext.advance(plaintext.len() - padding.len() - payload_length);
     plaintext.truncate(payload_length);
-    Some((description, plaintext, trailer))
+    Some((description, plaintext, trailer, extensions))
 }
 
 #[test]

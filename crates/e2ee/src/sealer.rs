@@ -17,7 +17,7 @@ use crate::audit::{Auditor, Fingerprint, SealRecord, compute_fingerprint};
 use crate::epoch::Epoch;
 use crate::frame::{Frame, OutgoingFrame, SealError};
 use crate::layer_table::LayerTable;
-use crate::plaintext::{Trailer, encode_plaintext};
+use crate::plaintext::{Trailer, encode_extended_plaintext, encode_plaintext};
 
 /// An epoch ends this long after its first frame.
 const RATCHET_INTERVAL: Duration = Duration::from_secs(2);
@@ -38,6 +38,8 @@ pub struct FrameSealer {
     pub valid_until: Instant,
     /// What a call's next frame states after its payload.
     pub trailer: Trailer,
+    /// What a broadcast's next audio or data frame has after its trailer.
+    pub extensions: Vec<u8>,
     origin: Instant,
     active: Option<ActiveEpoch>,
     bundle_count: u64,
@@ -58,6 +60,7 @@ impl FrameSealer {
             auditor,
             valid_until: Instant::ZERO,
             trailer: Trailer::default(),
+            extensions: Vec::new(),
             origin,
             active: None,
             bundle_count: 0,
@@ -138,7 +141,11 @@ impl FrameSealer {
         let lower_rendition = self.last_header.filter(|last| continues_picture && (1..layer).contains(&last.layer));
         let picture_offset = lower_rendition.map_or(0, |last| last.picture_offset + 1);
         let header = FrameHeader { track: *track, layer, picture_offset, is_keyframe: *is_keyframe, timestamp_ms };
-        encode_plaintext(frame, self.trailer, &mut self.plaintext);
+        if layer == 0 && !self.extensions.is_empty() {
+            encode_extended_plaintext(frame, &std::mem::take(&mut self.extensions), &mut self.plaintext);
+        } else {
+            encode_plaintext(frame, self.trailer, &mut self.plaintext);
+        }
         self.seal_plaintext(now, header)
     }
 

@@ -7,6 +7,7 @@
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
+pub mod audience_summary;
 mod fanout;
 pub mod join;
 mod keyframe_requests;

@@ -14,6 +14,7 @@ use strum::EnumCount;
 use blindrelay_transport::{Endpoint, Flow, LinkId, ResumptionGrant, ResumptionProof, ResumptionTarget};
 
 use crate::RenditionRequest;
+use crate::audience_summary::AudienceSummary;
 use crate::receipt::{FrameCounts, Receipt};
 use crate::viewer_sample::{ViewerId, ViewerSample};
 
@@ -138,6 +139,10 @@ pub enum Message {
     OfferHello(Bytes),
     /// Undoes `FollowKeys`, for a viewer that now has its keys from a key stream. The leaf's eviction would end its media.
     UnfollowKeys,
+    /// Asks a relay that takes the stream for the totals of the viewers that it supplies, directly or through others.
+    SummaryRequest,
+    /// The answer to such a request.
+    Summary(Box<AudienceSummary>),
 }
 
 /// What a viewer and its relay exchange about a key stream. Its `Announce`, `Reply` and `KeySlice` need no such envelope.

@@ -2,7 +2,9 @@
 
 use std::net::SocketAddr;
 
-use blindrelay_e2ee::{DistributorReport, HandshakeJob, HandshakeResult, KeyStreamSender, Offer};
+use blindrelay_e2ee::{
+    DistributorReport, HandshakeJob, HandshakeResult, KeyStreamSender, Offer, QuestionBatch, QuestionRequest,
+};
 use blindrelay_proto::distribution::ClaimKey;
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::timeouts::VIEW_LEASE;
@@ -127,6 +129,12 @@ impl Channel {
     pub fn handle_offer(&mut self, now: Now, offer: Offer) {
         let required_view = self.observer.request_view(now.instant, &offer.compute_binding());
         self.start_incarnation(now).handle_offer(now, offer, required_view);
+    }
+
+    pub fn handle_question_request(&mut self, now: Now, request: QuestionRequest) -> Option<QuestionBatch> {
+        let batch = self.broadcast.as_mut()?.sender.distributor.handle_question_request(now, request);
+        self.send_output(now);
+        batch
     }
 
     pub fn poll_report(&mut self) -> Option<DistributorReport> {

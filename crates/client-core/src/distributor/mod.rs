@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use blindrelay_e2ee::{AcceptedSender, HandshakeJob, HandshakeResult};
+use blindrelay_e2ee::{AcceptedSender, DistributorMessage, HandshakeJob, HandshakeResult, SenderMessage};
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Counters, Entropy, Instant, ManifestId, Node, Now, Outbox, StreamId, Trust};
 use blindrelay_session::MessageEndpoint;
@@ -22,8 +22,9 @@ pub use self::config::{ChannelFault, ChannelStatus, DistributorConfig};
 const CHANNEL_TIMEOUT: Duration = Duration::from_secs(600);
 /// The links of publishers and standbys, and of peers that have not authenticated yet.
 const MAX_LINK_COUNT: usize = 4096;
-/// The offers per second on one link. A publisher makes two, after up to 24 at once on a new link.
-const MAX_OFFER_RATE: f64 = 20.0;
+/// The messages per second on one link. A publisher makes two offers, after up to 24 at once on a new link, and four
+/// requests about questions.
+const MAX_OFFER_RATE: f64 = 30.0;
 
 struct Sender {
     accepted: AcceptedSender,
@@ -138,14 +139,24 @@ impl DistributorNode {
                 message => self.handle_monitor_message(now, link, message),
             };
         };
-        let offer = sender.accepted.session.open_offer(payload).ok_or("invalid_offer")?;
+        let message = sender.accepted.session.open_sender_message(payload).ok_or("invalid_offer")?;
         self.config.trust.verify_credential(&sender.accepted.credential, now.wall).map_err(|_| "refused_untrusted")?;
         if !sender.offer_limit.consume_token(now.instant, MAX_OFFER_RATE) {
             return Err("offer_rate_exceeded");
         }
         // Claims under different keys would not meet.
         let channel = self.channels.get_mut(&sender.steering).filter(|it| it.claim_key == sender.accepted.claim_key);
-        channel.ok_or("channel_secret_mismatch")?.handle_offer(now, offer);
+        let channel = channel.ok_or("channel_secret_mismatch")?;
+        match message {
+            SenderMessage::Offer(offer) => channel.handle_offer(now, offer),
+            SenderMessage::Questions(request) => {
+                if let Some(message) = channel.handle_question_request(now, request).map(DistributorMessage::Questions)
+                {
+                    let sealed = sender.accepted.session.seal_distributor_message(now.instant, &message);
+                    self.listener.send_message(link, Flow::Control, sealed);
+                }
+            }
+        }
         Ok(())
     }
 
@@ -180,7 +191,8 @@ impl DistributorNode {
         let Some(channel) = self.channels.get_mut(&steering) else { return };
         while let Some(report) = channel.poll_report() {
             for (link, sender) in self.senders.iter_mut().filter(|(_, sender)| sender.steering == steering) {
-                self.listener.send_message(*link, Flow::Control, sender.accepted.session.seal_report(now, report));
+                let sealed = sender.accepted.session.seal_distributor_message(now, &DistributorMessage::Report(report));
+                self.listener.send_message(*link, Flow::Control, sealed);
             }
         }
         if self.config.trust.merge(channel.trust()) {

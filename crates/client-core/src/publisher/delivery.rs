@@ -83,6 +83,8 @@ pub struct DeliveryTracker {
     encoder_rate: EncoderRate,
     sealed_counts: FrameCounts,
     settled_counts: FrameCounts,
+    /// The indexes in layer 0 of the unsettled frames that only carry extensions. The totals omit them.
+    carrier_indexes: VecDeque<u64>,
     last_request: Instant,
     hold: HoldPeriod,
     video_hold: HoldPeriod,
@@ -104,6 +106,13 @@ impl DeliveryTracker {
         if frame.get_layer() > 0 {
             self.video_hold.record_frame(now, mode);
         }
+    }
+
+    /// Records a sealed frame of the open bundle that has only extensions, of `length` bytes.
+    pub fn record_carrier(&mut self, length: usize) {
+        self.carrier_indexes.push_back(self.sealed_counts[0]);
+        self.sealed_counts[0] += 1;
+        self.open_length += length + FRAME_OVERHEAD;
     }
 
     /// Records that the open bundle was finished with this `sequence` number, and whether it `ends_broadcast`.
@@ -132,6 +141,10 @@ impl DeliveryTracker {
                 receipt.gaps[layer].iter().map(|gap| gap.end.min(end).saturating_sub(gap.start.max(*start)));
             delivered_count += missing_counts.fold(end - *start, u64::saturating_sub);
             *start = end;
+        }
+        while let Some(index) = self.carrier_indexes.pop_front_if(|index| *index < self.settled_counts[0]) {
+            let is_delivered = !receipt.gaps[0].iter().any(|gap| gap.contains(&index));
+            delivered_count = delivered_count.saturating_sub(is_delivered.into());
         }
         let previous_length = self.unconfirmed_length;
         if self.remove_bundles(|bundle| bundle.sequence <= receipt.sequence) {
@@ -162,11 +175,14 @@ impl DeliveryTracker {
             self.settled_counts =
                 std::array::from_fn(|layer| self.settled_counts[layer].max(bundle.frame_counts[layer]));
         }
+        self.carrier_indexes.retain(|index| *index >= self.settled_counts[0]);
         self.bundles.len() < bundle_count
     }
 
     pub fn get_pending_count(&self) -> u64 {
-        self.sealed_counts.iter().sum::<u64>() - self.settled_counts.iter().sum::<u64>()
+        self.sealed_counts.iter().sum::<u64>()
+            - self.settled_counts.iter().sum::<u64>()
+            - self.carrier_indexes.len() as u64
     }
 
     /// Returns the payload bytes per second for a link with `status`. On a saturated uplink the confirmed rate limits them.

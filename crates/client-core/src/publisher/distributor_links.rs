@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use blindrelay_e2ee::{BroadcastSender, DistributorReport, OfferHandshake, OfferSession};
+use blindrelay_e2ee::{
+    BroadcastSender, DistributorMessage, OfferHandshake, OfferSession, QuestionRequest, SenderMessage,
+};
 use blindrelay_proto::distribution::ShareLabel;
 use blindrelay_proto::{DistributorEntry, DistributorId, Entropy, Instant, Now, Reachable, Signer, Trust};
 use blindrelay_session::MessageEndpoint;
@@ -65,7 +67,7 @@ impl DistributorLinks {
         self.0.iter().map(|peer| peer.id).collect()
     }
 
-    /// Processes `event` if it concerns one of these links, and returns the report that it carries.
+    /// Processes `event` if it concerns one of these links, and returns the message that it carries.
     pub fn handle_event(
         &mut self,
         now: Instant,
@@ -73,7 +75,7 @@ impl DistributorLinks {
         event: &Event,
         signer: &Signer,
         entropy: &mut Entropy,
-    ) -> Option<(DistributorId, DistributorReport)> {
+    ) -> Option<(DistributorId, DistributorMessage)> {
         let peer = self.0.iter_mut().find(|peer| peer.links.contains(&event.link()))?;
         let next_state = match (event, &mut peer.state) {
             (&Event::Connected { link }, _) => {
@@ -84,10 +86,12 @@ impl DistributorLinks {
                 endpoint.send(link, &Message::OfferHello(hello));
                 Some(State::Handshaking(handshake))
             }
-            (Event::Message { payload, .. }, State::Open(session, _)) => match session.open_report(payload) {
-                Some(report) => return Some((peer.id, report)),
-                None => None,
-            },
+            (Event::Message { payload, .. }, State::Open(session, _)) => {
+                match session.open_distributor_message(payload) {
+                    Some(message) => return Some((peer.id, message)),
+                    None => None,
+                }
+            }
             (Event::Message { payload, .. }, state) => match std::mem::replace(state, State::Connecting) {
                 State::Handshaking(handshake) => handshake.finish(payload).map(|session| {
                     tracing::info!(distributor = %peer.entry.contact.address, "linked to a key distributor");
@@ -108,6 +112,20 @@ impl DistributorLinks {
         None
     }
 
+    /// Sends `request` to the distributor `id`, if it has a link.
+    pub fn send_question_request(
+        &mut self,
+        now: Instant,
+        endpoint: &mut Endpoint,
+        id: DistributorId,
+        request: QuestionRequest,
+    ) {
+        if let Some(Peer { links, state: State::Open(session, _), .. }) = self.0.iter_mut().find(|peer| peer.id == id) {
+            let sealed = session.seal_sender_message(now, &SenderMessage::Questions(request));
+            endpoint.send_message(links[0], Flow::Control, sealed);
+        }
+    }
+
     /// Replaces missing and silent links, and sends the offers of `sender` that a link has not carried.
     pub fn advance(&mut self, now: Now, endpoint: &mut Endpoint, sender: Option<&BroadcastSender>) {
         for peer in &mut self.0 {
@@ -125,7 +143,8 @@ impl DistributorLinks {
             newest.take_if(|label| label.incarnation != sender.distributor.header().incarnation.number);
             while let Some(offer) = sender.find_offer(now, newest.map_or(0, |label| label.generation + 1)) {
                 *newest = Some(offer.label);
-                endpoint.send_message(peer.links[0], Flow::Control, session.seal_offer(now.instant, &offer));
+                let sealed = session.seal_sender_message(now.instant, &SenderMessage::Offer(offer));
+                endpoint.send_message(peer.links[0], Flow::Control, sealed);
             }
         }
     }

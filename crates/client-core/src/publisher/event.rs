@@ -6,6 +6,9 @@ use std::time::Duration;
 use blindrelay_e2ee::SenderStats;
 use blindrelay_proto::TrustError;
 use blindrelay_roster::Refusal as RosterRefusal;
+use blindrelay_transport::LinkStatus;
+
+use crate::audience::AudienceSummary;
 
 /// After a restart, this many viewers need about 3 s for their handshakes on an uplink of 5 Mbit/s.
 const MAX_EMBEDDED_SESSION_COUNT: usize = 2000;
@@ -13,6 +16,10 @@ const MAX_EMBEDDED_SESSION_COUNT: usize = 2000;
 const MAX_ADMISSION_DELAY: Duration = Duration::from_secs(3);
 /// Fewer joiners wait for the roster or a relay, and not for room on the uplink.
 const MIN_QUEUED_HANDSHAKE_COUNT: usize = 100;
+/// An input that can wait keeps the backlog near 0.5 s, and a full window counts as slightly more.
+const MAX_HEALTHY_BACKLOG: Duration = Duration::from_millis(750);
+/// The bound of P5 on the loss.
+const MAX_HEALTHY_LOSS: f64 = 0.2;
 
 /// Why a publisher has stopped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -60,6 +67,8 @@ pub enum PublisherEvent {
     Carrier(crate::tunnel::CarrierEvent),
     /// A joiner needs a keyframe, or video that the uplink could not carry can resume at one.
     KeyframeRequested,
+    /// `take_question` has one more question.
+    QuestionArrived,
     /// The media that the link to the relay carries. Until the media has filled a token-bucket shaper, it can be too high.
     Bitrate {
         /// The estimate for the payloads of all tracks together.
@@ -90,6 +99,32 @@ pub struct InputStats {
     pub has_unconfirmed_end: bool,
 }
 
+/// How well a publisher's link carries its input.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+#[non_exhaustive]
+pub enum UplinkHealth {
+    /// It carries everything.
+    Good,
+    /// It omits some renditions, or loses over a fifth of its packets.
+    Limited,
+    /// It omits all video, or delays the audio.
+    Poor,
+}
+
+impl UplinkHealth {
+    /// Judges the link with `status`, on which live input waits for `input_backlog`.
+    pub(super) fn assess(status: &LinkStatus, input_backlog: Duration) -> Self {
+        if (status.is_congested && status.max_layer == 0) || input_backlog > MAX_HEALTHY_BACKLOG {
+            Self::Poor
+        } else if status.is_congested || status.total_loss > MAX_HEALTHY_LOSS {
+            Self::Limited
+        } else {
+            Self::Good
+        }
+    }
+}
+
 /// A publisher's link to its ingest relay.
 #[derive(Clone, Copy, Debug, PartialEq)]
 #[non_exhaustive]
@@ -104,6 +139,8 @@ pub struct UplinkStatus {
     pub round_trip: Duration,
     /// How long the link needs for the frames that it has not sent.
     pub backlog: Duration,
+    /// What these values mean for viewers.
+    pub health: UplinkHealth,
 }
 
 /// A publisher's gauges and totals, for monitoring.
@@ -120,6 +157,10 @@ pub struct PublisherStatus {
     pub uplink: Option<UplinkStatus>,
     /// The sessions, queued hellos and keys of the current incarnation.
     pub audience: SenderStats,
+    /// All viewers, as the relays count them. `None` until a relay has answered.
+    pub audience_summary: Option<AudienceSummary>,
+    /// The questions that wait at distributors, while the publisher accepts questions.
+    pub queued_question_count: u64,
     /// The external key distributors that pass the keys on. Their viewers are not in `audience`.
     pub distributor_count: usize,
     /// How long the oldest unanswered hellos have waited, here and at relays.
@@ -149,6 +190,8 @@ fn large_or_queued_audience_needs_distributors() {
             sent_byte_count: 0,
             uplink: None,
             audience: SenderStats::default(),
+            audience_summary: None,
+            queued_question_count: 0,
             distributor_count: 0,
             admission_delay: Duration::from_secs(delay_s),
             roster_view_age: None,

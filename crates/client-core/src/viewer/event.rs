@@ -6,6 +6,7 @@ use blindrelay_e2ee::ReceivedFrame;
 use blindrelay_proto::TrustError;
 use blindrelay_session::FailoverReason;
 
+use crate::audience::{BroadcastInfo, Caption, QuestionState};
 use crate::relay_connection::RelayFault;
 
 /// Why a viewer has stopped.
@@ -84,6 +85,12 @@ pub enum ViewerEvent {
         /// How many video frames.
         frame_count: u64,
     },
+    /// The title, the start time, whether viewers may ask, or the shown question has changed.
+    Info(BroadcastInfo),
+    /// A caption to show. It may precede its start, and overlap others.
+    Caption(Caption),
+    /// The state of this viewer's newest question has changed.
+    Question(QuestionState),
     /// The viewer has left its relay. `RelayChanged` follows.
     Failover {
         /// Why.

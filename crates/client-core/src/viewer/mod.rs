@@ -1,6 +1,7 @@
 //! A viewer: follows a broadcast through whichever relay is healthy.
 
 mod arrival_estimator;
+mod audience;
 mod bundles;
 mod event;
 mod playback;
@@ -31,6 +32,7 @@ use self::relay_monitor::{INITIAL_TRIAL_RATE, RelayMonitor};
 pub use self::renditions::Rendition;
 use self::renditions::RenditionTracker;
 use self::reorder_buffer::ReorderBuffer;
+use crate::audience::{Asker, TextReceiver};
 use crate::relay_connection::{ConnectionEvent, Membership, RelayConnection};
 use crate::suspension::{RestoreCheck, detect_restore, was_suspended};
 
@@ -81,6 +83,8 @@ pub struct ViewerNode {
     keyframe_requests: KeyframeRequests,
     /// The receiver's `frame_without_keyframe` at the last request.
     refused_picture_count: u64,
+    text: TextReceiver,
+    asker: Asker,
     state: ViewerState,
     events: VecDeque<ViewerEvent>,
 }
@@ -120,6 +124,8 @@ impl ViewerNode {
             renditions: RenditionTracker::default(),
             keyframe_requests: KeyframeRequests::default(),
             refused_picture_count: 0,
+            text: TextReceiver::default(),
+            asker: Asker::default(),
             state: ViewerState::Connecting,
             events: VecDeque::from([ViewerEvent::State(ViewerState::Connecting)]),
         };
@@ -496,6 +502,7 @@ impl Node for ViewerNode {
             self.process_events(now);
             self.follow_deferred_header(now);
             self.receiver.advance(now);
+            self.advance_question(now);
             self.process_receiver_output(now);
             self.update_idle_state(now.instant);
         }
@@ -505,7 +512,8 @@ impl Node for ViewerNode {
 
     fn poll_timeout(&self) -> Option<Instant> {
         let header_time = self.deferred_header.as_ref().map(|(time, _)| *time);
-        let receiver_time = find_earliest([self.receiver.poll_timeout(), header_time]).filter(|_| !self.has_ended());
+        let receiver_time = find_earliest([self.receiver.poll_timeout(), header_time, self.asker.poll_timeout()])
+            .filter(|_| !self.has_ended());
         let release_time = self.reorder_buffer.poll_timeout().filter(|_| !self.has_ended());
         find_earliest([self.connection.poll_timeout(), receiver_time, release_time, self.get_playing_deadline()])
     }

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use blindrelay_e2ee::{Gap, Position, ReceiverEvent, Refusal};
+use blindrelay_e2ee::{Gap, Position, ReceivedFrame, ReceiverEvent, Refusal};
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Instant, Now, TrustError};
 
 use super::{ViewerEnd, ViewerEvent, ViewerNode, ViewerState};
+use crate::audience::Extensions;
 use crate::relay_connection::RelayFault;
 
 /// The viewer is no longer playing after this long without a frame.
@@ -40,6 +41,32 @@ impl ViewerNode {
         }
     }
 
+    /// Reports `frame`, unless it only carries `extensions`.
+    fn handle_frame(&mut self, now: Now, frame: ReceivedFrame, extensions: Extensions) {
+        if let Some(is_input_idle) = extensions.carrier {
+            self.publisher_activity.take_if(|_| is_input_idle);
+            self.record_position(frame.position);
+            return self.handle_extensions(now.instant, frame.position.incarnation, extensions);
+        }
+        if self.last_frame.is_none() {
+            self.relay_monitor.finish_join(now.instant, &mut self.connection);
+            self.update_relay();
+        }
+        self.record_position(frame.position);
+        self.last_frame = Some(now.instant);
+        self.set_state(if self.renditions.is_video_omitted(now.instant) {
+            ViewerState::AudioOnly
+        } else {
+            ViewerState::Playing
+        });
+        if frame.rendition > 0 && frame.frame.is_keyframe {
+            self.keyframe_requests.record_keyframe(now.instant);
+        }
+        self.reorder_buffer.record_frame(now.instant, &frame);
+        self.handle_extensions(now.instant, frame.position.incarnation, extensions);
+        self.events.push_back(ViewerEvent::Frame(frame));
+    }
+
     pub(super) fn process_receiver_output(&mut self, now: Now) {
         self.send_signals(now);
         self.update_relay();
@@ -48,24 +75,9 @@ impl ViewerNode {
         while let Some(event) = self.receiver.poll_event() {
             match event {
                 _ if self.has_ended() => {}
-                ReceiverEvent::Frame(frame) => {
-                    if self.last_frame.is_none() {
-                        self.relay_monitor.finish_join(now.instant, &mut self.connection);
-                        self.update_relay();
-                    }
-                    self.record_position(frame.position);
-                    self.last_frame = Some(now.instant);
-                    self.set_state(if self.renditions.is_video_omitted(now.instant) {
-                        ViewerState::AudioOnly
-                    } else {
-                        ViewerState::Playing
-                    });
-                    if frame.rendition > 0 && frame.frame.is_keyframe {
-                        self.keyframe_requests.record_keyframe(now.instant);
-                    }
-                    self.reorder_buffer.record_frame(now.instant, &frame);
-                    self.events.push_back(ViewerEvent::Frame(frame));
-                }
+                ReceiverEvent::Frame(frame) => self.handle_frame(now, frame, Extensions::default()),
+                ReceiverEvent::ExtendedFrame(frame, bytes) => self.handle_frame(now, frame, Extensions::decode(&bytes)),
+                ReceiverEvent::Question(nonce, state) => self.handle_question_state(now.instant, nonce, state),
                 ReceiverEvent::Gap(Gap { frame_count, is_video_only }) => {
                     // A feed that omits the video asks by itself, once the link has room again.
                     if !is_video_only

@@ -71,7 +71,10 @@ pub fn release_frames(
                     output.push_event(ReceiverEvent::Gap(gap));
                 }
                 frame.position.frame_counts = Some(opener.gaps.passed_counts());
-                output.push_event(ReceiverEvent::Frame(frame));
+                output.push_event(match opener.extensions.take() {
+                    Some(extensions) => ReceiverEvent::ExtendedFrame(frame, extensions),
+                    None => ReceiverEvent::Frame(frame),
+                });
             }
             Err(OpenError::WithoutKey { generation }) if generation >= keys.next_generation => {
                 return Progress::Blocked { frame_index };

@@ -10,6 +10,7 @@ use blindrelay_proto::{
 };
 use bytes::Bytes;
 
+use super::question::QuestionState;
 use super::signal::{EarlierRun, Refusal};
 use crate::audit::{Auditor, KeyLog, Scope, SignatureCache};
 use crate::frame::{Position, ReceivedFrame};
@@ -21,10 +22,13 @@ const MAX_REQUEST_COUNT: usize = 256;
 
 /// What a viewer's application should act on.
 #[derive(Clone, Debug, PartialEq, Eq)]
-#[expect(clippy::large_enum_variant, reason = "nearly every event is a frame")]
 pub enum ReceiverEvent {
     /// The next frame in sender order.
     Frame(ReceivedFrame),
+    /// The same, for a frame with extensions.
+    ExtendedFrame(ReceivedFrame, Bytes),
+    /// A distributor has stated what has become of the question with this nonce.
+    Question(u64, QuestionState),
     /// Frames before the next one are missing.
     Gap(Gap),
     /// A handshake finished. The relay needs the new [`key_cursor`](crate::BroadcastReceiver::key_cursor).

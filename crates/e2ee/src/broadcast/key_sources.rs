@@ -101,6 +101,10 @@ impl KeySources {
         self.sources.get(self.current_rank).filter(|source| source.get_cursor().is_some()).map(|source| source.id)
     }
 
+    pub fn get_current_session(&mut self) -> Option<&mut Session> {
+        self.sources.get_mut(self.current_rank)?.session_mut()
+    }
+
     pub fn is_waiting_in_queue(&self, now: Instant) -> bool {
         self.sources.iter().filter_map(Source::session).any(|session| session.is_waiting_in_queue(now))
     }

@@ -12,6 +12,7 @@ mod limits;
 mod offer;
 mod origin;
 mod path;
+mod question;
 mod receiver;
 mod schedule;
 mod sender;
@@ -25,9 +26,12 @@ pub use context::{KeyStreamRequest, ReceiverEvent};
 pub use distributor::{Distributor, HandshakeJob, HandshakeResult, SenderStats};
 pub use key_stream::KeyStreamSender;
 pub use limits::FRESHNESS_WINDOW;
-pub use offer::{AcceptedSender, DistributorReport, Offer, OfferHandshake, OfferSession};
+pub use offer::{
+    AcceptedSender, DistributorMessage, DistributorReport, Offer, OfferHandshake, OfferSession, SenderMessage,
+};
 pub use origin::StreamOrigin;
 pub use path::SliceError;
-pub use receiver::{Announcement, BroadcastReceiver};
+pub use question::{QUESTION_INTERVAL, QuestionBatch, QuestionId, QuestionRequest, QuestionState, SealedQuestion};
+pub use receiver::{Announcement, BroadcastReceiver, QuestionPath};
 pub use sender::{BroadcastSender, SenderEvent};
 pub use signal::{Refusal, split_hello};

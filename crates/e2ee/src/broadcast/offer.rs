@@ -15,6 +15,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
+use super::question::{QuestionBatch, QuestionRequest};
 use crate::audit::{Auditor, Scope};
 use crate::channel::SignalChannel;
 use crate::wrap::SecretKey;
@@ -51,6 +52,22 @@ pub enum DistributorReport {
         /// Whether an earlier run of the viewer may have accepted every keyframe so far.
         may_refuse_keyframe: bool,
     },
+}
+
+/// A sender's message in an [`OfferSession`].
+#[derive(Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum SenderMessage {
+    Offer(Offer),
+    Questions(QuestionRequest),
+}
+
+/// A distributor's message in an [`OfferSession`].
+#[derive(Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum DistributorMessage {
+    Report(DistributorReport),
+    Questions(QuestionBatch),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -151,23 +168,23 @@ impl OfferSession {
         self.channel.seal((now - self.started_at).as_millis() as u64, message, &auditor).into()
     }
 
-    /// Encrypts `offer` for the distributor.
-    pub fn seal_offer(&mut self, now: Instant, offer: &Offer) -> Bytes {
-        self.seal_message(now, offer)
+    /// Encrypts `message` for the distributor.
+    pub fn seal_sender_message(&mut self, now: Instant, message: &SenderMessage) -> Bytes {
+        self.seal_message(now, message)
     }
 
-    /// Encrypts `report` for the sender.
-    pub fn seal_report(&mut self, now: Instant, report: DistributorReport) -> Bytes {
-        self.seal_message(now, &report)
+    /// Encrypts `message` for the sender.
+    pub fn seal_distributor_message(&mut self, now: Instant, message: &DistributorMessage) -> Bytes {
+        self.seal_message(now, message)
     }
 
-    /// Returns the offer in `sealed`, if it is authentic and new.
-    pub fn open_offer(&mut self, sealed: &[u8]) -> Option<Offer> {
+    /// Returns the sender's message in `sealed`, if it is authentic and new.
+    pub fn open_sender_message(&mut self, sealed: &[u8]) -> Option<SenderMessage> {
         self.channel.open(sealed).ok()
     }
 
-    /// Returns the report in `sealed`, if it is authentic and new.
-    pub fn open_report(&mut self, sealed: &[u8]) -> Option<DistributorReport> {
+    /// Returns the distributor's message in `sealed`, if it is authentic and new.
+    pub fn open_distributor_message(&mut self, sealed: &[u8]) -> Option<DistributorMessage> {
         self.channel.open(sealed).ok()
     }
 }

@@ -1,5 +1,7 @@
 //! A viewer's end of a broadcast.
 
+mod questions;
+
 use std::sync::Arc;
 
 use blindrelay_proto::clock_proof::{ClockNonce, ClockProof};
@@ -11,6 +13,7 @@ use blindrelay_proto::{
 };
 use bytes::Bytes;
 
+pub use self::questions::QuestionPath;
 use super::backlog::decode_in_counter_order;
 use super::context::{Context, KeyStreamRequest, ReceiverEvent};
 use super::key_sources::KeySources;
@@ -167,8 +170,7 @@ impl BroadcastReceiver {
             && let Some(gap) = subscription.get_gap_counter().take_final_gap()
         {
             let incarnation = subscription.header.incarnation;
-            let is_later =
-                |event: &_| matches!(event, ReceiverEvent::Frame(frame) if frame.position.incarnation > incarnation);
+            let is_later = |event: &_| matches!(event, ReceiverEvent::Frame(frame) | ReceiverEvent::ExtendedFrame(frame, _) if frame.position.incarnation > incarnation);
             self.context.output.push_event(ReceiverEvent::Gap(gap));
             let events = self.context.output.events.make_contiguous();
             if let Some(index) = events.iter().position(is_later) {

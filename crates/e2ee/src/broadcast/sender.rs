@@ -202,6 +202,11 @@ impl BroadcastSender {
         result.inspect_err(|error| self.distributor.counters_mut().increment(*error))
     }
 
+    /// Returns the encoded extensions that the next audio or data frame takes.
+    pub fn extensions_mut(&mut self) -> &mut Vec<u8> {
+        &mut self.schedule.sealer.extensions
+    }
+
     /// Tells relays and viewers that `rendition` has no more frames for now.
     pub fn stop_rendition(&mut self, rendition: u8) {
         self.schedule.sealer.layers.stop_layer(rendition);

@@ -9,7 +9,7 @@ use blindrelay_proto::{Bundle, DistributorId, Instant, KeyCursor, Now, StreamHea
 use bytes::Bytes;
 
 use super::compact_ticket::CompactTicket;
-use super::context::Context;
+use super::context::{Context, ReceiverEvent};
 use super::hello_schedule::{CONSTANT_RETRY_COUNT, HelloSchedule, Retry};
 use super::path::{KeyPath, SliceError, UnwrappedSecret};
 use super::signal::{
@@ -182,6 +182,9 @@ impl Session {
                 self.restart_challenge();
             }
             PublisherMessage::Ping { nonce } => self.send_message(now, &ViewerMessage::Pong { nonce }, context),
+            PublisherMessage::QuestionState { nonce, state } => {
+                context.output.push_event(ReceiverEvent::Question(nonce, state))
+            }
             PublisherMessage::Evicted(refusal) => return Ok(Some(SessionEvent::Refused(refusal))),
         }
         Ok(None)

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use super::compact_ticket::CompactTicket;
+use super::question::QuestionState;
 use crate::audit::Scope;
 use crate::epoch::Epoch;
 use crate::wrap::SecretKey;
@@ -122,6 +123,11 @@ pub enum ViewerMessage {
     Pong {
         nonce: u64,
     },
+    /// The fields of a [`SealedQuestion`](super::SealedQuestion) of the session's subscriber.
+    Question {
+        nonce: u64,
+        ciphertext: Bytes,
+    },
 }
 
 /// A signal from a publisher.
@@ -185,6 +191,10 @@ pub enum PublisherMessage {
     /// Asks for a pong. Unlike a challenge, a pong cannot be a delayed signal of a device that has exited.
     Ping {
         nonce: u64,
+    },
+    QuestionState {
+        nonce: u64,
+        state: QuestionState,
     },
 }
 

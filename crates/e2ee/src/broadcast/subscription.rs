@@ -111,6 +111,10 @@ impl Subscription {
         session.as_deref_mut().filter(|session| session.get_cursor().is_some())
     }
 
+    pub fn get_session(&mut self) -> Option<&mut Session> {
+        self.session.as_deref_mut()
+    }
+
     /// Returns the cursor of the embedded distributor's updates.
     pub fn get_cursor(&self) -> Option<KeyCursor> {
         self.session.as_ref()?.get_cursor()

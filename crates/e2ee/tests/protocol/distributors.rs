@@ -5,7 +5,7 @@ use std::sync::Arc;
 use blindrelay_e2ee::audit::SecretName;
 use blindrelay_e2ee::{
     AcceptedSender, BroadcastReceiver, BroadcastSender, KeyStreamRequest, KeyStreamSender, OfferHandshake,
-    ReceiverEvent, Refusal, StreamOrigin,
+    ReceiverEvent, Refusal, SenderMessage, StreamOrigin,
 };
 use blindrelay_proto::distribution::{ChannelRoot, Clearance};
 use blindrelay_proto::{
@@ -251,7 +251,7 @@ impl Cluster {
             match event {
                 ReceiverEvent::Frame(frame) => frame_times.push(get_send_time_ms(&frame.frame.payload)),
                 ReceiverEvent::Refused(reason) => *refusal = Some(reason),
-                ReceiverEvent::Gap(_) | ReceiverEvent::Admitted => {}
+                _ => {}
             }
         }
     }
@@ -481,10 +481,8 @@ fn distributor_accepts_only_the_holder_of_a_publisher_credential_on_its_own_link
     );
     let (mut session, mut accepted) = connect(&organization.publisher, 1).unwrap();
     let offer = publisher.sender.find_offer(now, 0).unwrap();
-    let sealed = session.seal_offer(now.instant, &offer);
-    assert_eq!(
-        (accepted.channel, accepted.session.open_offer(&sealed).map(|it| it.label)),
-        (CHANNEL, Some(offer.label))
-    );
-    assert!(accepted.session.open_offer(&sealed).is_none());
+    let sealed = session.seal_sender_message(now.instant, &SenderMessage::Offer(offer.clone()));
+    let Some(SenderMessage::Offer(opened)) = accepted.session.open_sender_message(&sealed) else { panic!("no offer") };
+    assert_eq!((accepted.channel, opened.label), (CHANNEL, offer.label));
+    assert!(accepted.session.open_sender_message(&sealed).is_none());
 }

@@ -57,6 +57,7 @@ impl Viewer {
                 ReceiverEvent::Gap(gap) => self.gaps.push(gap),
                 ReceiverEvent::Admitted => (self.admission_count, self.last_slice) = (self.admission_count + 1, None),
                 ReceiverEvent::Refused(refusal) => self.refusal = Some(refusal),
+                event => panic!("unexpected event {event:?}"),
             }
         }
     }

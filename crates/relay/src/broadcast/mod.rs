@@ -7,6 +7,7 @@ mod audience;
 mod bundle_interval;
 mod clock_batches;
 mod content;
+mod feedback;
 mod followers;
 mod joins;
 mod neighbor;
@@ -29,6 +30,7 @@ use self::audience::Audience;
 pub use self::bundle_interval::get_small_stream_interval;
 use self::clock_batches::ClockBatches;
 use self::content::Content;
+use self::feedback::Feedback;
 use self::joins::JoinQueue;
 use self::neighbor::Neighbor;
 use crate::admission::PeerRole;
@@ -52,6 +54,7 @@ pub struct Broadcast {
     new_viewers: Vec<LinkId>,
     joins: JoinQueue,
     clock_batches: ClockBatches,
+    feedback: Feedback,
     content: Option<Content>,
     /// The last replaced incarnation that signed its end, with that bundle as a `NewestBundle`.
     previous_end: Option<(Incarnation, Message)>,
@@ -87,6 +90,7 @@ impl Broadcast {
             new_viewers: Vec::new(),
             joins: JoinQueue::default(),
             clock_batches: ClockBatches::default(),
+            feedback: Feedback::default(),
             content: None,
             previous_end: None,
             source: None,
@@ -261,6 +265,9 @@ impl Broadcast {
             }
             (Viewer | Parent | Child, Message::Request { route, payload }) => {
                 let next_hop = self.find_next_hop(context.now.instant, context);
+                if !self.admit_request(context, (link, role), next_hop, payload.len()) {
+                    return;
+                }
                 if let Some(neighbor) =
                     next_hop.filter(|next_hop| *next_hop != link).and_then(|next_hop| self.neighbors.get_mut(&next_hop))
                 {
@@ -285,6 +292,8 @@ impl Broadcast {
             (Viewer | Parent | Child, Message::ClockRequest(nonce)) => {
                 self.handle_clock_request(context, link, role, nonce)
             }
+            (Publisher | Parent | Child, Message::SummaryRequest) => self.handle_summary_request(context, link),
+            (Parent | Child, Message::Summary(summary)) => self.handle_summary(context.now.instant, link, *summary),
             (Publisher | Parent | Child, Message::ClockProof(proof)) => self.handle_clock_proof(context, &proof),
             (Publisher | Parent | Child, Message::LeafSignal { leaf, hop_count, payload }) => {
                 // A relay with two sources forwards only one copy.

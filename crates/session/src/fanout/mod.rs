@@ -204,6 +204,11 @@ impl Fanout {
         has_base_layer && !self.cache.holds_video() && self.feeds.get(&link).is_some_and(FeedScheduler::omits_video)
     }
 
+    /// Iterates over the links that are being fed, each with its highest layer.
+    pub fn iterate_layers(&self) -> impl Iterator<Item = (LinkId, u8)> {
+        self.feeds.iter().map(|(link, feed)| (*link, feed.layer))
+    }
+
     /// Returns whether `link` is being fed.
     pub fn is_subscribed(&self, link: LinkId) -> bool {
         self.feeds.contains_key(&link)

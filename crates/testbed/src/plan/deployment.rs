@@ -179,7 +179,12 @@ impl Deployment {
 
     /// Returns the credential of the publisher of `stream`.
     pub fn issue_publisher(&self, stream: u32) -> Signer {
-        let identity = self.derive_identity(Member::Publisher(stream));
+        self.issue_publisher_to(Member::Publisher(stream), stream)
+    }
+
+    /// Returns a credential to publish `stream` for the identity of `member`.
+    pub fn issue_publisher_to(&self, member: Member, stream: u32) -> Signer {
+        let identity = self.derive_identity(member);
         let signer = Signer::issue(&self.organization, identity, Role::Publisher(self.get_channel(stream)), EXPIRY);
         Signer { channel_secret: Some(self.derive_channel_secret(stream)), ..signer }
     }

@@ -1,5 +1,6 @@
 //! Processes that are restored from a memory snapshot while their peers keep running.
 
+mod audience;
 mod cluster;
 mod renditions;
 mod takeovers;

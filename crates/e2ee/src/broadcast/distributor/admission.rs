@@ -146,7 +146,7 @@ impl Distributor {
     }
 
     /// Repeats the checks whose outcome may have changed since the job started, and adds those that need the tables.
-    fn check_ticket(&self, now: Now, ticket: VerifiedTicket) -> Result<VerifiedTicket, Refusal> {
+    pub(super) fn check_ticket(&self, now: Now, ticket: VerifiedTicket) -> Result<VerifiedTicket, Refusal> {
         if ticket.serial <= self.get_revoked_serial(&ticket.subscriber) {
             Err(Refusal::Removed)
         } else if self.revoked_issuers.contains(&ticket.issuer) {

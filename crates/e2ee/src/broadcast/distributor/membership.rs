@@ -84,6 +84,11 @@ impl Distributor {
                 self.end_session(now, leaf);
                 return Ok(());
             }
+            ViewerMessage::Question { nonce, ciphertext } => {
+                session.route = route;
+                self.handle_question(now, leaf, nonce, ciphertext);
+                return Ok(());
+            }
             ViewerMessage::Pong { nonce } => {
                 session.route = route;
                 self.handle_pong(now, leaf, nonce);

@@ -9,6 +9,7 @@ mod earlier_runs;
 mod handshake;
 mod hello_table;
 mod membership;
+mod questions;
 mod relay_wait;
 mod sessions;
 mod tree;
@@ -32,6 +33,7 @@ use self::handshake::{FinishedHandshake, HelloId};
 pub use self::handshake::{HandshakeJob, HandshakeResult};
 use self::hello_table::HelloTable;
 use self::membership::ProbeRound;
+use self::questions::QuestionQueue;
 use self::relay_wait::RelayWait;
 use self::sessions::SessionTable;
 use self::tree::{Commit, KeyTree};
@@ -95,6 +97,7 @@ pub struct Distributor {
     /// Signals that are addressed by leaf instead of by route.
     leaf_signals: VecDeque<(u32, Bytes)>,
     relay_wait: RelayWait,
+    questions: QuestionQueue,
     /// In the order of their deadlines, and at most one for each ticket.
     probe_rounds: VecDeque<ProbeRound>,
     revoked_serials: FxHashMap<SubscriberId, Serial>,
@@ -131,6 +134,7 @@ impl Distributor {
             earlier_runs: EarlierRuns::default(),
             leaf_signals: VecDeque::new(),
             relay_wait: RelayWait::default(),
+            questions: QuestionQueue::default(),
             probe_rounds: VecDeque::new(),
             revoked_serials: FxHashMap::default(),
             revoked_issuers: FxHashSet::default(),

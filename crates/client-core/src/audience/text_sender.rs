@@ -1,0 +1,121 @@
+//! Decides when a publisher sends its info and captions. Both are repeated, for joiners and against loss.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use blindrelay_e2ee::OutgoingFrame;
+use blindrelay_proto::Instant;
+
+use super::text::normalize_message;
+use super::{BroadcastInfo, Caption, Extensions, TextError};
+
+const REPEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// Changed info is repeated for this long in any case.
+const CHANGE_DURATION: Duration = Duration::from_secs(3);
+/// Without audio or data for this long, extensions get a frame of their own.
+const CARRIER_DELAY: Duration = Duration::from_millis(500);
+/// Without any frame for this long, viewers consider the input idle.
+const IDLE_DELAY: Duration = Duration::from_secs(1);
+/// After this long, nothing is repeated. Monitoring must see that the frames have stopped.
+const INPUT_TIMEOUT: Duration = Duration::from_secs(10);
+/// The longest time before its start for which a caption is repeated.
+const MAX_CAPTION_LEAD: Duration = Duration::from_secs(10);
+const MAX_CAPTION_DURATION: Duration = Duration::from_secs(3600);
+const MAX_UNSENT_COUNT: usize = 64;
+/// The most captions that are repeated, and the most new ones in a frame.
+const MAX_REPEATED_COUNT: usize = 4;
+
+struct TimedCaption {
+    id: u64,
+    caption: Caption,
+    expiry: Instant,
+}
+
+#[derive(Default)]
+pub struct TextSender {
+    info: BroadcastInfo,
+    is_info_changed: bool,
+    /// Until when `info` is repeated because of a change.
+    change_expiry: Instant,
+    unsent_captions: VecDeque<TimedCaption>,
+    sent_captions: VecDeque<TimedCaption>,
+    caption_count: u64,
+    next_repeat: Instant,
+    /// When the newest frame of the input was sealed, and its presentation time.
+    last_frame: Option<(Instant, Option<u64>)>,
+    /// When the audio and data count as absent.
+    carrier_time: Instant,
+}
+
+impl TextSender {
+    pub fn info(&self) -> &BroadcastInfo {
+        &self.info
+    }
+
+    pub fn set_info(&mut self, info: BroadcastInfo) -> Result<(), TextError> {
+        let info = info.normalize()?;
+        self.is_info_changed |= self.info != info;
+        self.info = info;
+        Ok(())
+    }
+
+    pub fn push_caption(&mut self, now: Instant, mut caption: Caption) -> Result<(), TextError> {
+        caption.text = normalize_message(&caption.text)?;
+        caption.duration = caption.duration.min(MAX_CAPTION_DURATION);
+        self.unsent_captions.retain(|it| now < it.expiry + REPEAT_INTERVAL);
+        if self.unsent_captions.len() == MAX_UNSENT_COUNT {
+            return Err(TextError::QueueFull);
+        }
+        let media_time_us = self.last_frame.filter(|_| !self.is_idle(now)).and_then(|(_, time_us)| time_us);
+        caption.start_time_us = caption.start_time_us.or(media_time_us);
+        let lead_us = caption.start_time_us.zip(media_time_us).map_or(0, |(start, time)| start.saturating_sub(time));
+        let expiry = now + Duration::from_micros(lead_us).min(MAX_CAPTION_LEAD) + caption.duration;
+        self.caption_count += 1;
+        self.unsent_captions.push_back(TimedCaption { id: self.caption_count, caption, expiry });
+        Ok(())
+    }
+
+    /// Records the sealed `frames` of the input.
+    pub fn record_frames(&mut self, now: Instant, frames: &[OutgoingFrame]) {
+        for frame in frames {
+            self.last_frame = Some((now, frame.description.presentation_time_us));
+            if frame.get_layer() == 0 {
+                self.carrier_time = now + CARRIER_DELAY;
+            }
+        }
+    }
+
+    fn is_idle(&self, now: Instant) -> bool {
+        self.last_frame.is_none_or(|(time, _)| now >= time + IDLE_DELAY)
+    }
+
+    /// Returns the encoded extensions that are due, which are usually none.
+    pub fn poll_extensions(&mut self, now: Instant) -> Vec<u8> {
+        let mut extensions = Extensions::default();
+        let has_input = self.last_frame.is_none_or(|(time, _)| now < time + INPUT_TIMEOUT);
+        let repeats_info = now < self.change_expiry || (has_input && self.info != BroadcastInfo::default());
+        if now >= self.next_repeat {
+            self.next_repeat = now + REPEAT_INTERVAL;
+            self.sent_captions.retain(|it| now < it.expiry && has_input);
+            extensions.captions.extend(self.sent_captions.iter().map(|it| (it.id, it.caption.clone())));
+            extensions.info = repeats_info.then(|| self.info.clone());
+        }
+        if std::mem::take(&mut self.is_info_changed) {
+            self.change_expiry = now + CHANGE_DURATION;
+            extensions.info = Some(self.info.clone());
+        }
+        self.unsent_captions.retain(|it| now < it.expiry + REPEAT_INTERVAL);
+        for timed in self.unsent_captions.drain(..self.unsent_captions.len().min(MAX_REPEATED_COUNT)) {
+            extensions.captions.push((timed.id, timed.caption.clone()));
+            self.sent_captions.push_back(timed);
+        }
+        self.sent_captions.drain(..self.sent_captions.len().saturating_sub(MAX_REPEATED_COUNT));
+        extensions.encode()
+    }
+
+    /// Returns the extension that marks a carrier frame, if no audio or data is about to carry the others.
+    pub fn get_carrier_mark(&self, now: Instant) -> Option<Vec<u8>> {
+        let create_mark = || Extensions { carrier: Some(self.is_idle(now)), ..Extensions::default() }.encode();
+        (now >= self.carrier_time).then(create_mark)
+    }
+}

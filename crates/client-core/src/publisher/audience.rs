@@ -1,0 +1,129 @@
+//! A publisher's info, captions, questions and audience summary.
+
+use blindrelay_e2ee::{QuestionBatch, QuestionRequest};
+use blindrelay_proto::{DistributorId, Instant, Now, SubscriberId};
+use blindrelay_session::MessageEndpoint;
+use blindrelay_session::audience_summary::{SUMMARY_INTERVAL, SummaryTable};
+use blindrelay_session::message::Message;
+
+use super::{PublisherEvent, PublisherNode, PublisherState};
+use crate::audience::{AudienceSummary, BroadcastInfo, Caption, Inbox, Question, TextError, TextSender};
+
+/// It outlasts an incarnation.
+#[derive(Default)]
+pub struct AudienceState {
+    pub text: TextSender,
+    pub inbox: Inbox,
+    pub summaries: SummaryTable,
+    /// `None` unless the application has asked for the summary.
+    next_summary_request: Option<Instant>,
+}
+
+impl PublisherNode {
+    /// Returns what [`set_info`](Self::set_info) has set, with its texts normalized.
+    pub fn info(&self) -> &BroadcastInfo {
+        self.audience.text.info()
+    }
+
+    /// Sets what all viewers are told. They get it from the state `Live` on, also before the first frame.
+    pub fn set_info(&mut self, info: BroadcastInfo) -> Result<(), TextError> {
+        self.audience.text.set_info(info)
+    }
+
+    /// Sends `caption` with the next frame, and repeats it for joiners until it ends. Pass it at most 10 s before its start.
+    pub fn send_caption(&mut self, now: Now, caption: Caption) -> Result<(), TextError> {
+        self.audience.text.push_caption(now.instant, caption)
+    }
+
+    /// Returns the oldest unread question. While 100 are unread, the others stay queued at the distributors.
+    pub fn take_question(&mut self) -> Option<Question> {
+        self.audience.inbox.take_question()
+    }
+
+    /// Refuses or accepts the questions of `asker`, for the lifetime of this publisher.
+    pub fn set_muted(&mut self, asker: SubscriberId, is_muted: bool) {
+        self.audience.inbox.set_muted(asker, is_muted);
+    }
+
+    /// Makes the publisher ask its relays for [`PublisherStatus::audience_summary`](super::PublisherStatus::audience_summary).
+    pub fn enable_audience_summary(&mut self) {
+        self.audience.next_summary_request.get_or_insert(Instant::ZERO);
+    }
+
+    pub(super) fn get_audience_summary(&self, now: Instant) -> Option<AudienceSummary> {
+        let fanout = &self.broadcast.as_ref()?.outgoing.fanout;
+        self.audience.summaries.compute_total(now, None, |link| fanout.is_subscribed(link))
+    }
+
+    /// Takes the `batch` of `distributor`, or of the embedded one, and sends its receipts.
+    pub(super) fn handle_questions(&mut self, now: Now, distributor: Option<DistributorId>, batch: QuestionBatch) {
+        let Some(broadcast) = self.broadcast.as_mut().filter(|_| self.state == PublisherState::Live) else { return };
+        let (channel, inbox) = (self.connection.stream(), &mut self.audience.inbox);
+        let unread_count = inbox.get_unread_count();
+        let receipts = inbox.handle_batch(now.instant, distributor, batch, |sealed| {
+            sealed.open(&channel, &self.signer.identity, &mut self.entropy)
+        });
+        self.events.extend((unread_count..inbox.get_unread_count()).map(|_| PublisherEvent::QuestionArrived));
+        if receipts.is_empty() {
+            return;
+        }
+        let request = QuestionRequest::Receipts(receipts);
+        match distributor {
+            Some(id) => {
+                self.distributors.send_question_request(now.instant, &mut self.connection.endpoint, id, request)
+            }
+            None => drop(broadcast.sender.distributor.handle_question_request(now, request)),
+        }
+    }
+
+    /// Needs no timer, because the heartbeat's is shorter than every interval here.
+    pub(super) fn advance_audience(&mut self, now: Now) {
+        if self.state == PublisherState::Live {
+            self.send_text(now);
+            self.request_summary(now.instant);
+            if self.info().accepts_questions {
+                self.pull_questions(now);
+            }
+        }
+    }
+
+    fn send_text(&mut self, now: Now) {
+        let Some(broadcast) = self.broadcast.as_mut().filter(|broadcast| !broadcast.sender.is_paused(now)) else {
+            return;
+        };
+        let extensions = broadcast.sender.extensions_mut();
+        if extensions.is_empty() {
+            *extensions = self.audience.text.poll_extensions(now.instant);
+        }
+        if !extensions.is_empty()
+            && let Some(mark) = self.audience.text.get_carrier_mark(now.instant)
+        {
+            extensions.extend(mark);
+            broadcast.seal_carrier(now);
+        }
+    }
+
+    fn request_summary(&mut self, now: Instant) {
+        let Some(broadcast) = &self.broadcast else { return };
+        let Some(time) = self.audience.next_summary_request.as_mut().filter(|time| **time <= now) else { return };
+        *time = now + SUMMARY_INTERVAL;
+        for link in
+            self.connection.selector.active_links().filter(|link| broadcast.outgoing.fanout.is_subscribed(*link))
+        {
+            self.connection.endpoint.send(link, &Message::SummaryRequest);
+        }
+    }
+
+    fn pull_questions(&mut self, now: Now) {
+        let Some(counts) = self.audience.inbox.poll_pull(now.instant) else { return };
+        let create_request = |queue| QuestionRequest::Pull { max_count: counts.get(&queue).copied().unwrap_or(0) };
+        for id in self.distributors.list_distributors() {
+            let request = create_request(Some(id));
+            self.distributors.send_question_request(now.instant, &mut self.connection.endpoint, id, request);
+        }
+        let embedded = self.broadcast.as_mut().map(|broadcast| &mut broadcast.sender.distributor);
+        if let Some(batch) = embedded.and_then(|it| it.handle_question_request(now, create_request(None))) {
+            self.handle_questions(now, None, batch);
+        }
+    }
+}

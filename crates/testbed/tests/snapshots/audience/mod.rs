@@ -1,0 +1,108 @@
+//! Titles, captions, questions and the audience's totals, through real relays and distributors.
+
+mod network;
+mod questions;
+
+use std::time::Duration;
+
+use blindrelay_client::node::audience::{BroadcastInfo, Caption};
+use blindrelay_client::node::{UplinkHealth, ViewerEvent, ViewerState};
+use blindrelay_proto::{Track, UnixTime};
+
+use self::network::{Network, Viewer};
+
+fn list_captions(viewer: &Viewer) -> Vec<Caption> {
+    viewer.filter_events(|event| if let ViewerEvent::Caption(caption) = event { Some(caption.clone()) } else { None })
+}
+
+fn list_states(viewer: &Viewer) -> Vec<ViewerState> {
+    viewer.filter_events(|event| if let ViewerEvent::State(state) = event { Some(*state) } else { None })
+}
+
+#[test]
+fn waiting_viewer_gets_the_title_and_no_frame() {
+    for distributor_count in [0, 1] {
+        let mut network = Network::start(distributor_count);
+        network.edit_info(|info| (info.title, info.start_time) = ("Budget\nbriefing".into(), Some(UnixTime(900))));
+        network.run_for(20);
+        network.add_viewer(0);
+        network.run_for(15);
+        let viewer = &network.viewers[0];
+        let infos = viewer.filter_events(|it| if let ViewerEvent::Info(info) = it { Some(info.clone()) } else { None });
+        assert_eq!(infos, [network.publisher.info().clone()]);
+        assert_eq!((&*infos[0].title, infos[0].start_time), ("Budget briefing", Some(UnixTime(900))));
+        assert_eq!(list_states(viewer), [ViewerState::Connecting, ViewerState::Paused]);
+        assert!(!viewer.events.iter().any(|it| matches!(it, ViewerEvent::Frame(_) | ViewerEvent::Gap { .. })));
+        assert_eq!(network.publisher.get_input_stats(), Default::default());
+    }
+}
+
+#[test]
+fn info_is_cleared_when_the_next_publisher_has_none() {
+    let mut network = Network::start_with_questions(0, 1);
+    network.restart_publisher(network.deployment.issue_publisher(0));
+    network.run_for(8);
+    assert_eq!(*network.viewers[0].node.info(), BroadcastInfo::default());
+}
+
+#[test]
+fn captions_arrive_once_and_change_no_frame_or_total() {
+    for tracks in [vec![Track::Audio, Track::Video], vec![Track::Video]] {
+        let mut network = Network::start(0);
+        network.run_for(3);
+        network.add_viewer(0);
+        // The first picture is a keyframe.
+        network.run_for_ms(1990);
+        network.tracks = tracks.clone();
+        network.run_for_ms(3010);
+        let start_time_us = network.now.instant.as_micros();
+        let texts = ["1", "2", "3", "4", "5", "lasting"];
+        for (text, duration_s) in texts.into_iter().zip([1, 1, 1, 1, 1, 8]) {
+            network.publisher.send_caption(network.now, Caption::new(text, Duration::from_secs(duration_s))).unwrap();
+        }
+        network.run_for(3);
+        network.add_viewer(1);
+        network.run_for(8);
+        network.tracks.clear();
+        network.run_for(2);
+
+        let [first, joiner] = [0, 1].map(|index| list_captions(&network.viewers[index]));
+        assert_eq!(Vec::from_iter(first.iter().map(|caption| &caption.text)), texts);
+        assert_eq!((first[5].start_time_us, first[5].duration), (Some(start_time_us), Duration::from_secs(8)));
+        assert_eq!(joiner.last(), first.last());
+        let viewer = &network.viewers[0];
+        let frames =
+            viewer.filter_events(|it| if let ViewerEvent::Frame(it) = it { Some(it.frame.clone()) } else { None });
+        assert!(frames.iter().all(|frame| tracks.contains(&frame.track) && frame.payload.len() % 100 == 0));
+        assert!(!viewer.events.iter().any(|it| matches!(it, ViewerEvent::Gap { .. })), "tracks = {tracks:?}");
+        assert_eq!(list_states(viewer)[2..], [ViewerState::Playing, ViewerState::Paused]);
+        let stats = network.publisher.get_input_stats();
+        let expected_count = (14 * 25 + 1) * (tracks.len() as u64 + 1);
+        assert_eq!([stats.frame_count, stats.delivered_frame_count], [expected_count; 2]);
+    }
+}
+
+#[test]
+fn relays_add_up_the_viewers_by_rendition() {
+    let mut network = Network::start(0);
+    network.tracks = vec![Track::Audio, Track::Video];
+    network.publisher.enable_audience_summary();
+    network.run_for(3);
+    (0..12).for_each(|subscriber| network.add_viewer(subscriber));
+    for (index, rendition) in [(0, 0), (1, 1), (2, 1)] {
+        network.viewers[index].node.set_max_rendition(Some(rendition));
+    }
+    network.run_for(12);
+    let relays = std::collections::BTreeSet::from_iter(network.viewers.iter().map(|viewer| viewer.node.get_relay()));
+    assert!(relays.len() > 1, "no relay adds up another");
+    let get_counts = |network: &Network| {
+        let summary = network.publisher.get_status(network.now).audience_summary.unwrap();
+        (summary.viewer_count, summary.stalled_count, summary.rendition_counts[..3].to_vec())
+    };
+    assert_eq!(get_counts(&network), (12, 0, vec![1, 2, 9]));
+    assert_eq!(network.publisher.get_status(network.now).uplink.unwrap().health, UplinkHealth::Good);
+    network.stopped_viewer = Some(3);
+    network.viewers[4].node.leave(network.now);
+    network.run_for(6);
+    assert_eq!(get_counts(&network), (11, 1, vec![1, 2, 7]));
+}

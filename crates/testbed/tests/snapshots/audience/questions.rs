@@ -1,0 +1,136 @@
+//! Questions at the embedded distributor, and at external ones.
+
+use blindrelay_client::node::audience::QuestionState::{Muted, Queued, Received, Sending, TooFrequent};
+use blindrelay_client::node::audience::{AskError, TextError};
+use blindrelay_testbed::plan::Member;
+
+use super::network::Network;
+
+const DISTRIBUTOR_COUNTS: [u16; 2] = [0, 2];
+
+#[test]
+fn question_is_queued_received_and_limited_for_each_ticket() {
+    for distributor_count in DISTRIBUTOR_COUNTS {
+        let mut network = Network::start_with_questions(distributor_count, 1);
+        network.add_viewer(0);
+        network.run_for(3);
+        assert!(matches!(network.ask_question(0, &"a".repeat(301)), Err(AskError::Text(TextError::TooLong { .. }))));
+        let text = "😀".repeat(300);
+        network.ask_question(0, &text).unwrap();
+        assert_eq!(network.ask_question(0, "Second"), Err(AskError::Pending));
+        network.run_for(2);
+        assert_eq!(network.viewers[0].list_question_states(), [Sending, Queued, Received]);
+        let question = network.publisher.take_question().unwrap();
+        assert_eq!((question.asker, question.text), (network.deployment.get_subscriber(0), text));
+
+        assert_eq!(network.ask_question(0, "Second"), Err(AskError::TooFrequent));
+        network.ask_question(1, "From another device").unwrap();
+        network.run_for(10);
+        assert_eq!(network.viewers[1].list_question_states(), [Sending, TooFrequent]);
+        network.ask_question(0, "Second").unwrap();
+        network.run_for(2);
+        assert_eq!(network.take_questions(), ["Second"]);
+    }
+}
+
+#[test]
+fn muted_asker_is_refused_until_it_is_unmuted() {
+    for distributor_count in DISTRIBUTOR_COUNTS {
+        let mut network = Network::start_with_questions(distributor_count, 1);
+        for (is_muted, text) in [(true, "Spam"), (false, "Sorry")] {
+            network.publisher.set_muted(network.deployment.get_subscriber(0), is_muted);
+            network.ask_question(0, text).unwrap();
+            network.run_for(12);
+        }
+        assert_eq!(network.viewers[0].list_question_states(), [Sending, Queued, Muted, Sending, Queued, Received]);
+        assert_eq!(network.take_questions(), ["Sorry"]);
+    }
+}
+
+/// Queues a question of each viewer, while the publisher pulls none.
+fn queue_questions(network: &mut Network) {
+    network.edit_info(|info| info.accepts_questions = false);
+    (0..network.viewers.len()).for_each(|index| network.ask_question(index, &index.to_string()).unwrap());
+    network.run_for(2);
+    for viewer in &network.viewers {
+        assert_eq!(viewer.list_question_states(), [Sending, Queued]);
+    }
+    assert!(network.take_questions().is_empty());
+}
+
+#[test]
+fn removed_subscriber_cannot_ask_and_loses_its_queued_question() {
+    for distributor_count in DISTRIBUTOR_COUNTS {
+        let mut network = Network::start_with_questions(distributor_count, 2);
+        queue_questions(&mut network);
+        assert_eq!(network.ask_question(1, "While closed"), Err(AskError::Closed));
+        network.add_viewer(2);
+        network.remove_subscriber(0);
+        network.run_for(3);
+        network.edit_info(|info| info.accepts_questions = true);
+        network.run_for(3);
+        // This viewer does not learn of its removal, and asks with its old session.
+        network.stopped_viewer = Some(2);
+        network.remove_subscriber(2);
+        network.run_for_ms(1500);
+        network.stopped_viewer = None;
+        network.ask_question(2, "After the removal").unwrap();
+        network.run_for(15);
+        assert_eq!(network.take_questions(), ["1"]);
+        assert!(!network.viewers[2].list_question_states().contains(&Queued));
+        assert_eq!(network.ask_question(0, "Again"), Err(AskError::Closed));
+    }
+}
+
+#[test]
+fn external_queue_outlasts_the_asker_and_the_publisher() {
+    let mut network = Network::start_with_questions(2, 1);
+    queue_questions(&mut network);
+    network.viewers[0].node.leave(network.now);
+    network.restart_publisher(network.deployment.issue_publisher(0));
+    network.edit_info(|info| info.accepts_questions = true);
+    network.run_for(6);
+    assert_eq!(network.take_questions(), ["0"]);
+}
+
+#[test]
+fn asker_repeats_a_question_whose_queue_was_lost() {
+    for distributor_count in DISTRIBUTOR_COUNTS {
+        let mut network = Network::start_with_questions(distributor_count, 1);
+        queue_questions(&mut network);
+        network.restart_distributors();
+        network.restart_publisher(network.deployment.issue_publisher(0));
+        network.edit_info(|info| info.accepts_questions = true);
+        network.run_for(30);
+        assert_eq!(network.take_questions(), ["0"]);
+        assert_eq!(network.viewers[0].list_question_states().last(), Some(&Received));
+    }
+}
+
+#[test]
+fn asker_seals_its_question_again_for_a_publisher_with_another_credential() {
+    let mut network = Network::start_with_questions(2, 1);
+    queue_questions(&mut network);
+    network.restart_publisher(network.deployment.issue_publisher_to(Member::Standby(0), 0));
+    network.edit_info(|info| info.accepts_questions = true);
+    network.run_for(40);
+    assert_eq!(network.take_questions(), ["0"]);
+    assert_eq!(network.viewers[0].list_question_states().last(), Some(&Received));
+}
+
+#[test]
+fn publisher_pulls_ten_questions_a_second_while_it_has_room() {
+    let mut network = Network::start_with_questions(2, 130);
+    (0..130).for_each(|index| network.ask_question(index, "?").unwrap());
+    let count_received = |network: &Network| {
+        network.viewers.iter().filter(|viewer| viewer.list_question_states().contains(&Received)).count()
+    };
+    network.run_for(5);
+    assert!((35..=50).contains(&count_received(&network)), "count = {}", count_received(&network));
+    network.run_for(8);
+    assert_eq!(count_received(&network), 100);
+    assert_eq!(network.publisher.get_status(network.now).queued_question_count, 30);
+    assert_eq!(network.take_questions().len(), 100);
+    network.run_for(5);
+    assert_eq!((network.take_questions().len(), count_received(&network)), (30, 130));
+}
