@@ -31,12 +31,13 @@ pub use blindrelay_proto::{
     VerifyingKey, ViewerAccess,
 };
 pub use bytes::Bytes;
+pub use node::audience::{AskError, AudienceSummary, BroadcastInfo, Caption, Question, QuestionState, TextError};
 pub use node::chat::{ChatError, ChatFailure, is_chat_frame};
 pub use node::tunnel::{Carrier, CarrierEvent, TunnelFault};
 pub use node::{
     CallEnd, CallEvent, CallState, FailoverReason, InputStats, PublisherConfig, PublisherEnd, PublisherEvent,
-    PublisherState, PublisherStatus, RelayBudget, RelayFault, Rendition, UplinkStatus, ViewerConfig, ViewerEnd,
-    ViewerEvent, ViewerState,
+    PublisherState, PublisherStatus, RelayBudget, RelayFault, Rendition, UplinkHealth, UplinkStatus, ViewerConfig,
+    ViewerEnd, ViewerEvent, ViewerState,
 };
 pub use sdk::{
     Call, CallChat, CallHandle, CallOptions, ChatUpdate, DeliveryError, Error, NetworkOptions, Publisher, Viewer,

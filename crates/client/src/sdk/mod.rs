@@ -43,6 +43,12 @@ pub enum Error {
     /// The frame was not sent. Later frames may be.
     #[error(transparent)]
     Seal(#[from] SealError),
+    /// A title or caption was not sent.
+    #[error(transparent)]
+    Text(#[from] crate::TextError),
+    /// A question was not sent.
+    #[error(transparent)]
+    Ask(#[from] crate::AskError),
     /// A live frame was dropped, because it could not be encrypted within 0.3 s of its capture. Later frames may be.
     #[error("the frame was dropped more than 0.3 s after its capture time")]
     Late,

@@ -3,11 +3,12 @@
 use std::time::Instant;
 
 use blindrelay_e2ee::{OutgoingFrame, SenderStats};
-use blindrelay_proto::{Counters, Entropy, Now, Trust};
+use blindrelay_proto::{Counters, Entropy, Now, SubscriberId, Trust};
 use tokio::sync::watch;
 
 use super::driver::{Driver, QueuedEvent};
 use super::{Error, NetworkOptions};
+use crate::node::audience::{BroadcastInfo, Caption, Question};
 use crate::node::{InputMode, InputStats, PublisherConfig, PublisherEvent, PublisherNode, PublisherStatus};
 
 /// Publishes one channel. Dropping it ends the broadcast in the background; [`close`](Self::close) also waits.
@@ -47,6 +48,7 @@ impl Publisher {
         let (sender, receiver) = watch::channel(InputStats::default());
         let driver = Driver::spawn(options, |now, entropy| {
             let mut node = create_node(now, entropy);
+            node.enable_audience_summary();
             node.set_input_observer(Box::new(move |stats| {
                 sender.send_if_modified(|published| std::mem::replace(published, stats) != stats);
             }));
@@ -87,6 +89,28 @@ impl Publisher {
             Some(capture_time) => self.0.call_for_live_frame(capture_time, send).await??,
             None => self.0.call_with_backpressure(send).await??,
         })
+    }
+
+    /// Sets the title, the start time, whether viewers may ask, and the question that all of them see. They get it once
+    /// the publisher is live, also before its first frame.
+    pub async fn set_info(&self, info: BroadcastInfo) -> Result<(), Error> {
+        Ok(self.0.call(move |node, _| node.set_info(info)).await??)
+    }
+
+    /// Sends `caption` with the next frame, and repeats it for joiners until it ends. Pass it at most 10 s before its start.
+    pub async fn send_caption(&self, caption: Caption) -> Result<(), Error> {
+        Ok(self.0.call(move |node, now| node.send_caption(now, caption)).await??)
+    }
+
+    /// Returns the oldest unread question, after [`PublisherEvent::QuestionArrived`]. At most 10 arrive each second, and
+    /// none while 100 are unread.
+    pub async fn take_question(&self) -> Result<Option<Question>, Error> {
+        self.0.call(|node, _| node.take_question()).await
+    }
+
+    /// Refuses or accepts the questions of `asker`, until this publisher ends.
+    pub async fn set_muted(&self, asker: SubscriberId, is_muted: bool) -> Result<(), Error> {
+        self.0.call(move |node, _| node.set_muted(asker, is_muted)).await
     }
 
     /// Waits until every accepted frame is delivered or counts as undelivered, which takes at most 9 s after the last.

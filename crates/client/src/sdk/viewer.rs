@@ -58,6 +58,12 @@ impl Viewer {
         self.0.call(move |node, _| node.set_max_rendition(rendition)).await
     }
 
+    /// Sends a question that only the publisher can read. [`ViewerEvent::Question`] reports what becomes of it.
+    pub async fn ask_question(&self, text: impl Into<String>) -> Result<(), Error> {
+        let text = text.into();
+        Ok(self.0.call(move |node, now| node.ask_question(now, &text)).await??)
+    }
+
     /// Returns the newest manifest that the client has learned, also after it has ended. An application that starts
     /// from a stored manifest should store this one with [`save_trust`](crate::store::save_trust).
     pub fn get_trust(&self) -> Trust {
