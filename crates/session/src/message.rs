@@ -202,25 +202,28 @@ pub struct Greeting {
     pub header: Option<Box<Delegated<StreamHeader>>>,
     /// Whether it holds the final bundle of that incarnation. It is sent only with [`Supply::Stalled`].
     pub has_ended: bool,
+    /// With [`Supply::Stalled`], the interval between a viewer's handshakes that leaves the worker time for its audience.
+    pub poll_interval_ms: u16,
 }
 
 type EncodedGreeting = (EncodedSupply, Option<Box<Delegated<StreamHeader>>>);
 
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 enum EncodedSupply {
     Complete,
     Incomplete,
-    Stalled,
-    Ended,
+    Stalled { poll_interval_ms: u16 },
+    Ended { poll_interval_ms: u16 },
 }
 
 impl From<Greeting> for EncodedGreeting {
     fn from(greeting: Greeting) -> Self {
+        let poll_interval_ms = greeting.poll_interval_ms;
         let supply = match greeting.supply {
             Supply::Complete => EncodedSupply::Complete,
             Supply::Incomplete => EncodedSupply::Incomplete,
-            Supply::Stalled if greeting.has_ended => EncodedSupply::Ended,
-            Supply::Stalled => EncodedSupply::Stalled,
+            Supply::Stalled if greeting.has_ended => EncodedSupply::Ended { poll_interval_ms },
+            Supply::Stalled => EncodedSupply::Stalled { poll_interval_ms },
         };
         (supply, greeting.header)
     }
@@ -228,12 +231,13 @@ impl From<Greeting> for EncodedGreeting {
 
 impl From<EncodedGreeting> for Greeting {
     fn from((encoded_supply, header): EncodedGreeting) -> Self {
-        let supply = match encoded_supply {
-            EncodedSupply::Complete => Supply::Complete,
-            EncodedSupply::Incomplete => Supply::Incomplete,
-            EncodedSupply::Stalled | EncodedSupply::Ended => Supply::Stalled,
+        let (supply, has_ended, poll_interval_ms) = match encoded_supply {
+            EncodedSupply::Complete => (Supply::Complete, false, 0),
+            EncodedSupply::Incomplete => (Supply::Incomplete, false, 0),
+            EncodedSupply::Stalled { poll_interval_ms } => (Supply::Stalled, false, poll_interval_ms),
+            EncodedSupply::Ended { poll_interval_ms } => (Supply::Stalled, true, poll_interval_ms),
         };
-        Self { supply, header, has_ended: encoded_supply == EncodedSupply::Ended }
+        Self { supply, header, has_ended, poll_interval_ms }
     }
 }
 
@@ -455,6 +459,6 @@ fn tags_and_fields_of_a_later_release_are_ignored() {
     assert_eq!(endpoint.decode_message(&[&message.encode()[..], &[7, 8]].concat()), Some(message));
     assert_eq!(endpoint.decode_message(&[100, 7, 8]), None);
     assert_eq!(endpoint.counters().get("unknown_message"), 1);
-    let greeting = Greeting { supply: Supply::Stalled, ..Greeting::default() };
+    let greeting = Greeting { supply: Supply::Stalled, poll_interval_ms: 700, ..Greeting::default() };
     assert_eq!(Greeting::decode(&codec::encode(&(&greeting, 7))), greeting);
 }

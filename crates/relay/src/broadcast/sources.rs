@@ -18,6 +18,9 @@ use super::neighbor::Neighbor;
 use crate::Context;
 use crate::admission::PeerRole;
 
+/// The handshakes per second that the viewers of a stalled stream may start at each worker. They take about a fifth of its time.
+const MAX_POLL_RATE: usize = 1500;
+
 impl Broadcast {
     pub fn handle_bundle(&mut self, context: &mut Context<'_>, link: LinkId, bytes: &Bytes) {
         let now = context.now.instant;
@@ -152,6 +155,7 @@ impl Broadcast {
     pub fn create_greeting(&self, now: Instant) -> Greeting {
         Greeting {
             supply: self.get_supply(now),
+            poll_interval_ms: (self.audience.len() * 1000 / MAX_POLL_RATE).try_into().unwrap_or(u16::MAX),
             header: self.content.as_ref().map(|content| content.header.clone()),
             has_ended: self.content.as_ref().is_some_and(|content| content.final_arrival.is_some()),
         }

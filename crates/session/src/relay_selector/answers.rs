@@ -164,6 +164,10 @@ impl RelaySelector {
         let (answered_at, load) = (attempt.answered_at, attempt.get_load(endpoint));
         let is_unsuitable = answered_at.is_some() && !self.is_suitable(attempt, goal, endpoint);
         let mut is_expired = now >= answered_at.unwrap_or(attempt.started_at) + ATTEMPT_TIMEOUT;
+        if is_unsuitable && self.is_viewer() {
+            let poll_interval = Duration::from_millis(attempt.greeting.poll_interval_ms.into());
+            self.search.apply_poll_interval(attempt.started_at, poll_interval);
+        }
         if self.is_remote(rank) && self.has_local_link() {
             let is_congested =
                 answered_at.unwrap_or(now) >= attempt.started_at + MAX_RTT.max(self.get_base_rtt() + MAX_SEND_INTERVAL);

@@ -18,6 +18,8 @@ use super::{ActiveLink, Goal, RelaySelector, SelectorRole};
 /// learns their address.
 pub(super) const ROUND_INTERVAL: Duration = Duration::from_millis(100);
 pub(super) const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(8);
+/// The time that the rounds before the first poll of another zone take. No greeting delays a round longer.
+const MAX_POLL_DELAY: Duration = ROUND_INTERVAL.saturating_mul(9);
 /// The retry budget, in handshakes per second. Twice as many may start at once.
 const MAX_ATTEMPT_RATE: f64 = 8.0;
 /// A search that has started this many handshakes gives every second one to other zones, and repeats them sparingly.
@@ -33,12 +35,23 @@ pub(super) struct Search {
     pub next_round: Instant,
     /// When a relay last answered a handshake.
     pub last_answer: Instant,
+    /// Whether a stalled relay has asked for fewer handshakes than the rounds start.
+    is_throttled: bool,
     budget: RateLimit,
 }
 
 impl Search {
     pub fn restart(&mut self, now: Instant, goal: Option<Goal>) {
         (self.goal, self.start, self.next_round, self.round_count, self.attempt_count) = (goal, now, now, 0, 0);
+        self.is_throttled = false;
+    }
+
+    /// Follows the `poll_interval` in the answer to a handshake of `started_at`.
+    pub fn apply_poll_interval(&mut self, started_at: Instant, poll_interval: Duration) {
+        if poll_interval > ROUND_INTERVAL * 3 {
+            self.next_round = self.next_round.max(started_at + poll_interval.min(MAX_POLL_DELAY));
+            self.is_throttled = true;
+        }
     }
 }
 
@@ -230,14 +243,13 @@ impl RelaySelector {
 
         let (race_count, open_count) = (self.role.get_race_count(), self.count_open_attempts());
         let overdue_count = self.open_attempts().filter(|attempt| self.is_overdue(now, attempt)).count();
+        let is_poll_due = self.search.is_throttled || self.search.round_count > if is_interrupted { 3 } else { 4 };
         let round_size = match goal {
             Goal::Preference { .. } | Goal::Redirect { .. } => 1,
             Goal::Spare => usize::from(open_count == 0),
             Goal::Comparison if self.is_viewer() => usize::from(open_count < race_count),
             Goal::Comparison => race_count,
-            _ if is_stalled && self.is_viewer() && self.search.round_count > if is_interrupted { 3 } else { 4 } => {
-                return self.start_poll(now, endpoint);
-            }
+            _ if is_stalled && self.is_viewer() && is_poll_due => return self.start_poll(now, endpoint),
             _ if is_interrupted => self.search.round_count.div_ceil(2),
             // More answers find a relay that has just restarted.
             _ if self.is_departing() => race_count * 2,

@@ -208,3 +208,39 @@ fn audience_of_a_stalled_publisher_subscribes_nowhere_and_starts_few_handshakes(
         assert_eq!(network.activation_count, 0);
     }
 }
+
+/// Starts a viewer among ten relays in zones of `zone_size`. The first `stalled_count` then stall, and state the longest poll interval.
+fn stall_crowded_relays(seed: u64, zone_size: usize, stalled_count: usize) -> Network {
+    let mut network = Network::new(SelectorRole::Viewer, 10, seed);
+    network.set_zones(zone_size);
+    network.run_for_ms(2000);
+    for relay in &mut network.relays[..stalled_count] {
+        set_supply(relay, Supply::Stalled);
+        relay.poll_interval_ms = u16::MAX;
+    }
+    network.max_gap = Duration::ZERO;
+    network
+}
+
+#[test]
+fn viewer_of_crowded_relays_starts_one_handshake_in_the_first_1500_ms_of_a_stall() {
+    for seed in SEEDS {
+        let mut network = stall_crowded_relays(seed, 10, 10);
+        let initial_count = network.attempted_links.len();
+        let counts = [1500, 1700].map(|duration_ms| {
+            network.run_for_ms(duration_ms);
+            network.attempted_links.len() - initial_count
+        });
+        assert_eq!(counts, [1, 3], "seed {seed}");
+    }
+}
+
+#[test]
+fn no_poll_interval_keeps_a_viewer_in_a_stalled_zone() {
+    for seed in SEEDS {
+        let mut network = stall_crowded_relays(seed, 5, 5);
+        network.run_for_ms(4000);
+        assert!(matches!(network.get_healthy_relays()[..], [5..10]), "seed {seed}");
+        assert!(network.max_gap <= Duration::from_millis(1800), "seed {seed}: {:?}", network.max_gap);
+    }
+}

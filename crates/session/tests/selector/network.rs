@@ -31,6 +31,7 @@ pub struct Relay {
     /// What it delivers, and what its greeting states.
     pub supply: Supply,
     pub stated_supply: Supply,
+    pub poll_interval_ms: u16,
     /// Its answer to a hello.
     pub refusal: Option<Refusal>,
     pub links: Vec<LinkId>,
@@ -73,6 +74,7 @@ impl Network {
                 is_accepting: true,
                 supply: Supply::Complete,
                 stated_supply: Supply::Complete,
+                poll_interval_ms: 0,
                 refusal: None,
                 links: Vec::new(),
                 initiation_count: 0,
@@ -202,7 +204,8 @@ impl Network {
                 }
                 relay.endpoint.accept_handshake(now, &mut |_| {
                     relay.initiation_count += 1;
-                    codec::encode(&Greeting { supply: relay.stated_supply, ..Greeting::default() })
+                    let (supply, poll_interval_ms) = (relay.stated_supply, relay.poll_interval_ms);
+                    codec::encode(&Greeting { supply, poll_interval_ms, ..Greeting::default() })
                 });
             }
         }
