@@ -92,7 +92,13 @@ impl Ack<'_> {
     }
 }
 
+/// An acknowledgement consists of these, mostly of one byte each, so that case avoids the library's call.
+#[inline]
 pub fn read_varint(input: &mut &[u8]) -> Option<u64> {
+    if let [value @ ..0x40, remainder @ ..] = *input {
+        *input = remainder;
+        return Some((*value).into());
+    }
     input.get_varint().map(VarInt::into_inner)
 }
 

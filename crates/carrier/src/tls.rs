@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use rustls::ServerConfig;
+use rustls::crypto::CryptoProvider;
 use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::server::ResolvesServerCert;
 
@@ -14,9 +15,18 @@ pub type CertificateResolver = Arc<dyn ResolvesServerCert>;
 
 /// Returns a TLS configuration that presents `certificate` and negotiates `alpn_protocol`.
 pub fn create_tls_config(certificate: CertificateResolver, alpn_protocol: &[u8]) -> ServerConfig {
-    let mut config = ServerConfig::builder_with_provider(Arc::new(default_provider()))
+    create_provider_config(default_provider(), certificate, alpn_protocol)
+}
+
+/// Like [`create_tls_config`], with the algorithms of `provider`.
+pub fn create_provider_config(
+    provider: CryptoProvider,
+    certificate: CertificateResolver,
+    alpn_protocol: &[u8],
+) -> ServerConfig {
+    let mut config = ServerConfig::builder_with_provider(Arc::new(provider))
         .with_safe_default_protocol_versions()
-        .expect("the default provider supports the default versions")
+        .expect("the provider supports one of the default versions")
         .with_no_client_auth()
         .with_cert_resolver(certificate);
     config.alpn_protocols = vec![alpn_protocol.to_vec()];

@@ -5,16 +5,17 @@ use std::time::Duration;
 
 use blindrelay_proto::Entropy;
 use blindrelay_proto::node::MAX_DATAGRAM_LENGTH;
-use quinn_proto::crypto::rustls::QuicServerConfig;
 use quinn_proto::{
     ConnectionId, ConnectionIdGenerator, Endpoint, EndpointConfig, HashedConnectionIdGenerator, InvalidCid,
     TransportConfig,
 };
+use rustls::crypto::CryptoProvider;
+use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider};
 use wtransport_proto::WEBTRANSPORT_ALPN;
 
 use super::handoff::RecordingConfig;
 use crate::session::IDLE_TIMEOUT;
-use crate::tls::{CertificateResolver, create_tls_config};
+use crate::tls::{CertificateResolver, create_provider_config};
 
 /// The length of the server's connection IDs: a worker's index, and those of `HashedConnectionIdGenerator`.
 pub const CONNECTION_ID_LENGTH: usize = 9;
@@ -69,18 +70,18 @@ fn create_transport_config() -> TransportConfig {
 
 /// The settings that the servers of one address share.
 #[derive(Clone, Debug)]
-pub struct ServerConfig(quinn_proto::ServerConfig);
+pub struct ServerConfig(rustls::ServerConfig);
 
 impl ServerConfig {
     /// Returns the settings of servers that present `certificate`.
     pub fn new(certificate: CertificateResolver) -> Self {
-        let mut tls = create_tls_config(certificate, WEBTRANSPORT_ALPN);
+        // Every QUIC client has this suite, since it protects the Initial packets.
+        let cipher_suites = vec![cipher_suite::TLS13_AES_128_GCM_SHA256];
+        let provider = CryptoProvider { cipher_suites, ..default_provider() };
+        let mut tls = create_provider_config(provider, certificate, WEBTRANSPORT_ALPN);
         // Browsers do not resume these sessions, and a resumed handshake would cost as much.
         tls.send_tls13_tickets = 0;
-        let tls = QuicServerConfig::try_from(tls).expect("the default provider has QUIC's initial cipher suite");
-        let mut config = quinn_proto::ServerConfig::with_crypto(Arc::new(tls));
-        config.transport_config(Arc::new(create_transport_config())).incoming_buffer_size(INCOMING_BUFFER_LENGTH);
-        Self(config)
+        Self(tls)
     }
 
     pub(super) fn create_endpoint(&self, worker_index: u8, entropy: &mut Entropy) -> (Endpoint, Arc<RecordingConfig>) {
@@ -89,9 +90,11 @@ impl ServerConfig {
         config.cid_generator(move || {
             Box::new(SteeredIdGenerator { worker_index, suffix_generator: HashedConnectionIdGenerator::new() })
         });
-        let mut server_config = self.0.clone();
-        let recording_config = Arc::new(RecordingConfig::new(server_config.crypto));
-        server_config.crypto = recording_config.clone();
+        let recording_config = Arc::new(RecordingConfig::new(self.0.clone()));
+        let mut server_config = quinn_proto::ServerConfig::with_crypto(recording_config.clone());
+        server_config
+            .transport_config(Arc::new(create_transport_config()))
+            .incoming_buffer_size(INCOMING_BUFFER_LENGTH);
         let seed = Some(entropy.generate_array());
         (Endpoint::new(Arc::new(config), Some(Arc::new(server_config)), false, seed), recording_config)
     }

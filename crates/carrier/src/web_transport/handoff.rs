@@ -1,37 +1,57 @@
 //! Records the 1-RTT state of a quinn-proto connection, so that [`Established`](super::established::Established) can continue it.
 //!
-//! quinn-proto has no interface for this, so the types here wrap its public `crypto` traits and watch each packet.
-//! That depends on how the library calls them, which is why its version is pinned. See `journal/quic-sender.md`.
+//! quinn-proto has no interface for this, so the types here wrap its public `crypto` traits and watch each packet, and
+//! rustls's key log supplies the secrets. That depends on how the library calls them, which is why its version is pinned.
+//! See `journal/quic-sender.md`.
 
 use std::any::Any;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::BytesMut;
+use quinn_proto::crypto::rustls::QuicServerConfig;
 use quinn_proto::crypto::{self, CryptoError, HeaderKey, KeyPair, Keys, PacketKey, Session};
 use quinn_proto::transport_parameters::TransportParameters;
 use quinn_proto::{Connection, ConnectionId, Side, TransportError};
 
-use super::established::{Handoff, KeyHandoff, PeerIds, ReceiveWindow};
+use super::established::{Handoff, KeyHandoff, PeerIds, ReceiveWindow, TrafficSecret};
 use crate::frame::{Frame, read_frame};
 
-type SharedKeys<K> = KeyPair<Arc<Box<K>>>;
+/// The labels of the server's and the client's first 1-RTT secret.
+const SECRET_LABELS: [&str; 2] = ["SERVER_TRAFFIC_SECRET_0", "CLIENT_TRAFFIC_SECRET_0"];
+/// The handoff derives every generation of keys up to the current one, so a client must not make that long.
+const MAX_GENERATION: usize = 64;
 
-fn share_keys<K: ?Sized>(keys: KeyPair<Box<K>>) -> (SharedKeys<K>, SharedKeys<K>) {
-    let (local, remote) = (Arc::new(keys.local), Arc::new(keys.remote));
-    (KeyPair { local: local.clone(), remote: remote.clone() }, KeyPair { local, remote })
+/// In the order of `SECRET_LABELS`.
+type Secrets = [Option<TrafficSecret>; 2];
+
+/// Holds the secrets that a session derives until the same call returns. An endpoint runs one session at a time.
+#[derive(Default)]
+struct SecretSlot(Mutex<Secrets>);
+
+impl std::fmt::Debug for SecretSlot {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("SecretSlot")
+    }
 }
 
-/// Returns `None` if quinn-proto still holds one of `keys`.
-fn take_keys<K: ?Sized>(keys: SharedKeys<K>) -> Option<KeyPair<Box<K>>> {
-    Some(KeyPair { local: Arc::into_inner(keys.local)?, remote: Arc::into_inner(keys.remote)? })
+impl rustls::KeyLog for SecretSlot {
+    fn log(&self, label: &str, _client_random: &[u8], secret: &[u8]) {
+        if let Some(index) = SECRET_LABELS.iter().position(|other| *other == label) {
+            self.0.lock().unwrap_or_else(PoisonError::into_inner)[index] = TrafficSecret::from_bytes(secret);
+        }
+    }
+
+    fn will_log(&self, label: &str) -> bool {
+        SECRET_LABELS.contains(&label)
+    }
 }
 
 struct State {
     tls: Box<dyn Session>,
-    /// Those of the Handshake space, and then those of 1-RTT.
-    header_keys: Option<SharedKeys<dyn HeaderKey>>,
-    /// The newest generations of 1-RTT keys, and how many there have been.
-    packet_keys: Vec<SharedKeys<dyn PacketKey>>,
+    secret_slot: Arc<SecretSlot>,
+    secrets: Secrets,
+    has_handshake_keys: bool,
+    /// How many generations of 1-RTT keys quinn-proto has been given.
     generation_count: usize,
     /// The newest generation that has protected a packet, and the least number of the client's packets in it.
     generation: usize,
@@ -60,34 +80,27 @@ impl Recorder {
 
     /// Ends `connection` without a packet, and returns its state.
     ///
-    /// This succeeds only as the sole owner of every key, so no packet number can be used by two senders.
+    /// Each of quinn-proto's 1-RTT keys holds a clone of the recorder. This succeeds only without any clone, so no
+    /// packet number can be used by two senders.
     pub fn take_handoff(self, connection: Connection) -> Option<Handoff> {
         drop(connection);
-        let mut state = Arc::into_inner(self.0)?.into_inner().ok()?;
-        let index = (state.packet_keys.len() + state.generation).checked_sub(state.generation_count)?;
-        let mut newer_keys = state.packet_keys.split_off(index).into_iter().map(take_keys);
+        let state = Arc::into_inner(self.0)?.into_inner().ok()?;
+        let [local_secret, remote_secret] = state.secrets;
         let keys = KeyHandoff {
-            header_keys: take_keys(state.header_keys?)?,
-            previous_key: state.packet_keys.pop().and_then(take_keys).map(|keys| keys.remote),
-            keys: newer_keys.next()??,
-            next_keys: newer_keys.collect::<Option<_>>()?,
-            tls: state.tls,
-            key_phase: state.generation % 2 == 1,
+            local_secret: local_secret?,
+            remote_secret: remote_secret?,
+            generation: state.generation,
             first_received_number: state.first_received_number,
             next_number: state.next_number,
         };
-        Some(Handoff { keys, window: state.window, peer_ids: state.peer_ids })
+        let mut parameters = Vec::new();
+        state.tls.transport_parameters().ok()??.write(&mut parameters);
+        let is_recent = keys.generation <= MAX_GENERATION;
+        is_recent.then_some(Handoff { keys, window: state.window, peer_ids: state.peer_ids, parameters })
     }
 
     fn wrap_packet_keys(&self, keys: KeyPair<Box<dyn PacketKey>>) -> KeyPair<Box<dyn PacketKey>> {
-        /// The previous and the current generation, one that quinn-proto may have started without a packet, and the next.
-        const MAX_GENERATION_COUNT: usize = 4;
-        let (recorded_keys, keys) = share_keys(keys);
         let mut state = self.lock_state();
-        if state.packet_keys.len() == MAX_GENERATION_COUNT {
-            state.packet_keys.remove(0);
-        }
-        state.packet_keys.push(recorded_keys);
         state.generation_count += 1;
         let generation = state.generation_count - 1;
         let wrap_key = |key| Box::new(RecordingPacketKey { key, generation, recorder: self.clone() });
@@ -97,13 +110,18 @@ impl Recorder {
 
 /// Gives each TLS session of one endpoint a [`Recorder`].
 pub struct RecordingConfig {
-    inner: Arc<dyn crypto::ServerConfig>,
+    inner: Arc<QuicServerConfig>,
+    secret_slot: Arc<SecretSlot>,
     latest_recorder: Mutex<Option<Recorder>>,
 }
 
 impl RecordingConfig {
-    pub fn new(inner: Arc<dyn crypto::ServerConfig>) -> Self {
-        Self { inner, latest_recorder: Mutex::new(None) }
+    /// The only cipher suite of `tls` is TLS_AES_128_GCM_SHA256.
+    pub fn new(mut tls: rustls::ServerConfig) -> Self {
+        let secret_slot = Arc::new(SecretSlot::default());
+        tls.key_log = secret_slot.clone();
+        let inner = Arc::new(QuicServerConfig::try_from(tls).expect("the provider has QUIC's initial cipher suite"));
+        Self { inner, secret_slot, latest_recorder: Mutex::new(None) }
     }
 
     /// Returns the recorder of the latest call of `Endpoint::accept`, if that has started a session.
@@ -124,8 +142,9 @@ impl crypto::ServerConfig for RecordingConfig {
     fn start_session(self: Arc<Self>, version: u32, parameters: &TransportParameters) -> Box<dyn Session> {
         let recorder = Recorder(Arc::new(Mutex::new(State {
             tls: self.inner.clone().start_session(version, parameters),
-            header_keys: None,
-            packet_keys: Vec::new(),
+            secret_slot: self.secret_slot.clone(),
+            secrets: Secrets::default(),
+            has_handshake_keys: false,
             generation_count: 0,
             generation: 0,
             first_received_number: None,
@@ -165,7 +184,13 @@ impl Session for Recorder {
     }
 
     fn read_handshake(&mut self, input: &[u8]) -> Result<bool, TransportError> {
-        self.lock_state().tls.read_handshake(input)
+        let mut state = self.lock_state();
+        let result = state.tls.read_handshake(input);
+        let secrets = std::mem::take(&mut *state.secret_slot.0.lock().unwrap_or_else(PoisonError::into_inner));
+        if secrets.iter().any(Option::is_some) {
+            state.secrets = secrets;
+        }
+        result
     }
 
     fn transport_parameters(&self) -> Result<Option<TransportParameters>, TransportError> {
@@ -174,12 +199,8 @@ impl Session for Recorder {
 
     fn write_handshake(&mut self, output: &mut Vec<u8>) -> Option<Keys> {
         let keys = self.lock_state().tls.write_handshake(output)?;
-        let (recorded_keys, KeyPair { local, remote }) = share_keys(keys.header);
-        let is_one_rtt = self.lock_state().header_keys.replace(recorded_keys).is_some();
-        Some(Keys {
-            header: KeyPair { local: Box::new(SharedHeaderKey(local)), remote: Box::new(SharedHeaderKey(remote)) },
-            packet: if is_one_rtt { self.wrap_packet_keys(keys.packet) } else { keys.packet },
-        })
+        let is_one_rtt = std::mem::replace(&mut self.lock_state().has_handshake_keys, true);
+        Some(if is_one_rtt { Keys { packet: self.wrap_packet_keys(keys.packet), ..keys } } else { keys })
     }
 
     fn next_1rtt_keys(&mut self) -> Option<KeyPair<Box<dyn PacketKey>>> {
@@ -201,24 +222,8 @@ impl Session for Recorder {
     }
 }
 
-struct SharedHeaderKey(Arc<Box<dyn HeaderKey>>);
-
-impl HeaderKey for SharedHeaderKey {
-    fn decrypt(&self, number_offset: usize, packet: &mut [u8]) {
-        self.0.decrypt(number_offset, packet)
-    }
-
-    fn encrypt(&self, number_offset: usize, packet: &mut [u8]) {
-        self.0.encrypt(number_offset, packet)
-    }
-
-    fn sample_size(&self) -> usize {
-        self.0.sample_size()
-    }
-}
-
 struct RecordingPacketKey {
-    key: Arc<Box<dyn PacketKey>>,
+    key: Box<dyn PacketKey>,
     generation: usize,
     recorder: Recorder,
 }

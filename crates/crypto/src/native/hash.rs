@@ -42,19 +42,26 @@ impl HmacKey {
 
 /// Fills `output`, at most 255 hashes long, by HKDF from `secret`, an empty salt and the concatenation of `info`.
 pub fn derive_hkdf(algorithm: HashAlgorithm, secret: &[u8], info: &[&[u8]], output: &mut [u8]) {
+    let algorithm = match algorithm {
+        HashAlgorithm::Sha256 => hkdf::HKDF_SHA256,
+        HashAlgorithm::Sha512 => hkdf::HKDF_SHA512,
+    };
+    expand_key(&hkdf::Salt::new(algorithm, &[]).extract(secret), info, output);
+}
+
+/// Like [`derive_hkdf`] with SHA-256, for a `key` that is already pseudorandom, so without the extraction.
+pub fn expand_hkdf_sha256(key: &[u8], info: &[&[u8]], output: &mut [u8]) {
+    expand_key(&hkdf::Prk::new_less_safe(hkdf::HKDF_SHA256, key), info, output);
+}
+
+fn expand_key(key: &hkdf::Prk, info: &[&[u8]], output: &mut [u8]) {
     struct OutputLength(usize);
     impl hkdf::KeyType for OutputLength {
         fn len(&self) -> usize {
             self.0
         }
     }
-    let algorithm = match algorithm {
-        HashAlgorithm::Sha256 => hkdf::HKDF_SHA256,
-        HashAlgorithm::Sha512 => hkdf::HKDF_SHA512,
-    };
-    hkdf::Salt::new(algorithm, &[])
-        .extract(secret)
-        .expand(info, OutputLength(output.len()))
+    key.expand(info, OutputLength(output.len()))
         .and_then(|material| material.fill(output))
         .expect("the output is below the HKDF length limit");
 }

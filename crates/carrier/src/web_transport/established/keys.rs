@@ -1,40 +1,56 @@
 //! The protection of 1-RTT packets, and its key updates (RFC 9001, sections 5 and 6).
 
-use std::collections::VecDeque;
-
-use bytes::BytesMut;
-use quinn_proto::crypto::{HeaderKey, KeyPair, PacketKey, Session};
+use blindrelay_crypto::QuicHeaderKey;
 
 use super::error::ErrorCode;
+use super::key_schedule::{PacketKey, TrafficSecret};
 use crate::frame::{KEY_PHASE_BIT, SAMPLE_LENGTH, SAMPLE_OFFSET, SHORT_HEADER, TAG_LENGTH, expand_number};
 
 const RESERVED_BITS: u8 = 0x18;
+/// The bits of a short header's first byte that header protection covers.
+const PROTECTED_BITS: u8 = 0x1f;
+/// The most packets that a key of AES-GCM seals, and the most forgeries that a connection tolerates.
+const CONFIDENTIALITY_LIMIT: u64 = 1 << 23;
+const INTEGRITY_LIMIT: u64 = 1 << 52;
 /// The first key update follows this many packets, so that every session uses what a long one depends on.
 const FIRST_UPDATE_PACKET_COUNT: u64 = 1000;
 /// A key stops this far before its limit, which leaves room for a batch and for the close.
 const LIMIT_MARGIN: u64 = 1000;
 
-pub type PacketKeys = KeyPair<Box<dyn PacketKey>>;
-
-/// The keys of a connection that quinn-proto no longer has.
+/// What continues the keys of a connection that quinn-proto no longer has.
 pub struct KeyHandoff {
-    /// Derives the generations after `next_keys`.
-    pub tls: Box<dyn Session>,
-    pub header_keys: KeyPair<Box<dyn HeaderKey>>,
-    pub keys: PacketKeys,
-    pub next_keys: VecDeque<PacketKeys>,
-    /// The client's key of the previous generation, for packets that were reordered or sent before it noticed an update.
-    pub previous_key: Option<Box<dyn PacketKey>>,
-    /// Whether the generation of `keys` is odd.
-    pub key_phase: bool,
-    /// The least number of the client's packets with `keys`.
+    /// The secrets of generation 0.
+    pub local_secret: TrafficSecret,
+    pub remote_secret: TrafficSecret,
+    /// The newest generation that has protected a packet.
+    pub generation: usize,
+    /// The least number of the client's packets in that generation.
     pub first_received_number: Option<u64>,
     /// The number of the server's next packet.
     pub next_number: u64,
 }
 
+/// What only a key update needs.
+struct KeyUpdates {
+    /// The secrets of the generations after `Protection::local_key` and after `next_remote_key`.
+    local_secret: TrafficSecret,
+    remote_secret: TrafficSecret,
+    next_remote_key: PacketKey,
+    /// For packets that were reordered, or sent before the client noticed an update.
+    previous_remote_key: Option<PacketKey>,
+}
+
 pub struct Protection {
-    state: KeyHandoff,
+    local_header_key: QuicHeaderKey,
+    remote_header_key: QuicHeaderKey,
+    local_key: PacketKey,
+    remote_key: PacketKey,
+    updates: Box<KeyUpdates>,
+    /// Whether the current generation is odd.
+    key_phase: bool,
+    /// The least number of the client's packets in the current generation.
+    first_received_number: Option<u64>,
+    next_number: u64,
     /// No packet with a lower number has used the current key.
     first_sent_number: u64,
     /// The packet number from which the server starts an update.
@@ -45,97 +61,140 @@ pub struct Protection {
 }
 
 impl Protection {
-    pub fn new(state: KeyHandoff) -> Self {
-        let update_number = state.next_number + FIRST_UPDATE_PACKET_COUNT;
-        Self { state, first_sent_number: 0, update_number, largest_acknowledged: 0, forgery_count: 0 }
+    pub fn new(handoff: KeyHandoff) -> Self {
+        let KeyHandoff { mut local_secret, mut remote_secret, generation, first_received_number, next_number } =
+            handoff;
+        let mut protection = Self {
+            local_header_key: local_secret.derive_header_key(),
+            remote_header_key: remote_secret.derive_header_key(),
+            local_key: local_secret.take_packet_key(),
+            remote_key: remote_secret.take_packet_key(),
+            updates: Box::new(KeyUpdates {
+                next_remote_key: remote_secret.take_packet_key(),
+                local_secret,
+                remote_secret,
+                previous_remote_key: None,
+            }),
+            key_phase: false,
+            first_received_number,
+            next_number,
+            first_sent_number: 0,
+            update_number: next_number + FIRST_UPDATE_PACKET_COUNT,
+            largest_acknowledged: 0,
+            forgery_count: 0,
+        };
+        (0..generation).for_each(|_| protection.advance_generation());
+        protection
     }
 
     /// Returns the number of the next packet.
     pub fn next_number(&self) -> u64 {
-        self.state.next_number
+        self.next_number
     }
 
     pub fn record_acknowledgement(&mut self, largest_number: u64) -> Result<(), ErrorCode> {
         self.largest_acknowledged = self.largest_acknowledged.max(largest_number);
-        if largest_number < self.state.next_number { Ok(()) } else { Err(ErrorCode::ProtocolViolation) }
+        if largest_number < self.next_number { Ok(()) } else { Err(ErrorCode::ProtocolViolation) }
     }
 
     /// Returns the length of the next packet number.
     pub fn get_number_length(&self) -> usize {
-        if self.state.next_number.saturating_sub(self.largest_acknowledged) < 1 << 15 { 2 } else { 4 }
+        self.find_number_length(self.next_number)
+    }
+
+    /// Returns whether the headers of the next `packet_count` packets have the same length.
+    pub fn has_fixed_header(&self, packet_count: usize) -> bool {
+        self.get_number_length() == self.find_number_length(self.next_number + packet_count as u64)
+    }
+
+    fn find_number_length(&self, number: u64) -> usize {
+        if number.saturating_sub(self.largest_acknowledged) < 1 << 15 { 2 } else { 4 }
     }
 
     /// Starts a key update if one is due and allowed. Fails if the key is used up because the client prevents one.
     pub fn prepare_keys(&mut self) -> Result<(), ErrorCode> {
-        if self.state.next_number < self.update_number {
+        if self.next_number < self.update_number {
             return Ok(());
         }
-        if self.state.first_received_number.is_some() && self.largest_acknowledged >= self.first_sent_number {
+        if self.first_received_number.is_some() && self.largest_acknowledged >= self.first_sent_number {
             self.update_keys();
         }
-        let use_count = self.state.next_number - self.first_sent_number;
-        let has_margin = use_count + LIMIT_MARGIN < self.state.keys.local.confidentiality_limit();
+        let has_margin = self.next_number - self.first_sent_number + LIMIT_MARGIN < CONFIDENTIALITY_LIMIT;
         if has_margin { Ok(()) } else { Err(ErrorCode::AeadLimitReached) }
     }
 
+    fn advance_generation(&mut self) {
+        let updates = &mut *self.updates;
+        let remote_key = std::mem::replace(&mut updates.next_remote_key, updates.remote_secret.take_packet_key());
+        updates.previous_remote_key = Some(std::mem::replace(&mut self.remote_key, remote_key));
+        self.local_key = updates.local_secret.take_packet_key();
+        self.key_phase = !self.key_phase;
+    }
+
     fn update_keys(&mut self) {
-        let state = &mut self.state;
-        state.next_keys.push_back(state.tls.next_1rtt_keys().expect("the handshake is complete"));
-        let keys = state.next_keys.pop_front().expect("a generation was just appended");
-        state.previous_key = Some(std::mem::replace(&mut state.keys, keys).remote);
-        (state.key_phase, state.first_received_number) = (!state.key_phase, None);
-        self.first_sent_number = state.next_number;
-        self.update_number = state.next_number + state.keys.local.confidentiality_limit() / 2;
+        self.advance_generation();
+        (self.first_received_number, self.first_sent_number) = (None, self.next_number);
+        self.update_number = self.next_number + CONFIDENTIALITY_LIMIT / 2;
     }
 
     /// Fills all of `packet`: the header with `connection_id`, the concatenated `frames`, padding and the tag.
+    /// The caller completes it with [`protect_header`](Self::protect_header).
+    #[inline]
     pub fn seal_packet(&mut self, packet: &mut [u8], connection_id: &[u8], frames: &[&[u8]]) {
-        let number_length = self.get_number_length();
-        let state = &mut self.state;
-        let number = state.next_number;
-        state.next_number += 1;
-        packet[0] = SHORT_HEADER | (u8::from(state.key_phase) * KEY_PHASE_BIT) | (number_length as u8 - 1);
-        let mut offset = 1;
-        for part in [connection_id, &number.to_be_bytes()[8 - number_length..]].iter().chain(frames) {
-            packet[offset..offset + part.len()].copy_from_slice(part);
-            offset += part.len();
+        let (number, number_length) = (self.next_number, self.get_number_length());
+        self.next_number += 1;
+        let number_offset = 1 + connection_id.len();
+        packet[0] = SHORT_HEADER | (u8::from(self.key_phase) * KEY_PHASE_BIT) | (number_length as u8 - 1);
+        if !connection_id.is_empty() {
+            packet[1..number_offset].copy_from_slice(connection_id);
         }
-        let padding_end = packet.len() - TAG_LENGTH;
-        packet[offset..padding_end].fill(0);
-        state.keys.local.encrypt(number, packet, 1 + connection_id.len() + number_length);
-        state.header_keys.local.encrypt(1 + connection_id.len(), packet);
+        // The payload overwrites the bytes that a short number leaves.
+        let number_bytes = ((number as u32) << (32 - 8 * number_length)).to_be_bytes();
+        packet[number_offset..number_offset + number_bytes.len()].copy_from_slice(&number_bytes);
+        let (header, sealed) = packet.split_at_mut(number_offset + number_length);
+        let (payload, tag) = sealed.split_last_chunk_mut::<TAG_LENGTH>().expect("the packet has room for a tag");
+        let mut padding = &mut *payload;
+        for part in frames.iter().filter(|part| !part.is_empty()) {
+            padding.split_off_mut(..part.len()).expect("the packet has room for its frames").copy_from_slice(part);
+        }
+        if !padding.is_empty() {
+            padding.fill(0);
+        }
+        *tag = self.local_key.seal_payload(number, header, payload);
     }
 
-    /// Decrypts `packet`, whose number starts at `number_offset`, into `payload`. Returns that number, or `None` if the
-    /// packet is not authentic.
-    pub fn open_packet(
+    /// Masks the header of a sealed `packet`. Consecutive calls overlap in the CPU, so a batch is sealed first.
+    #[inline]
+    pub fn protect_header(&self, packet: &mut [u8], number_offset: usize) {
+        let mask = compute_mask(&self.local_header_key, packet, number_offset).expect("a sealed packet has a sample");
+        mask_number(packet, number_offset, mask);
+        packet[0] ^= mask[0] & PROTECTED_BITS;
+    }
+
+    /// Decrypts `packet`, whose number starts at `number_offset`, in place. Returns that number and the payload, or
+    /// `None` if the packet is not authentic.
+    pub fn open_packet<'a>(
         &mut self,
-        packet: &mut [u8],
+        packet: &'a mut [u8],
         number_offset: usize,
         expected_number: u64,
-        payload: &mut BytesMut,
-    ) -> Result<Option<u64>, ErrorCode> {
-        if packet.len() < number_offset + SAMPLE_OFFSET + SAMPLE_LENGTH {
-            return Ok(None);
-        }
-        let state = &self.state;
-        state.header_keys.remote.decrypt(number_offset, packet);
-        let (header, ciphertext) = packet.split_at(number_offset + 1 + usize::from(packet[0] & 3));
+    ) -> Result<Option<(u64, &'a [u8])>, ErrorCode> {
+        let Some(mask) = compute_mask(&self.remote_header_key, packet, number_offset) else { return Ok(None) };
+        packet[0] ^= mask[0] & PROTECTED_BITS;
+        let number_length = mask_number(packet, number_offset, mask);
+        let (header, sealed) = packet.split_at_mut(number_offset + number_length);
         let number = expand_number(&header[number_offset..], expected_number);
-        let is_current = (header[0] & KEY_PHASE_BIT != 0) == state.key_phase;
-        let is_update = !is_current && state.first_received_number.is_some_and(|first_number| number > first_number);
+        let is_current = (header[0] & KEY_PHASE_BIT != 0) == self.key_phase;
+        let is_update = !is_current && self.first_received_number.is_some_and(|first_number| number > first_number);
         let key = match (is_current, is_update) {
-            (true, _) => Some(&state.keys.remote),
-            (_, true) => state.next_keys.front().map(|keys| &keys.remote),
-            _ => state.previous_key.as_ref(),
+            (true, _) => Some(&self.remote_key),
+            (_, true) => Some(&self.updates.next_remote_key),
+            _ => self.updates.previous_remote_key.as_ref(),
         };
-        payload.clear();
-        payload.extend_from_slice(ciphertext);
-        if key.is_none_or(|key| key.decrypt(number, header, payload).is_err()) {
+        let Some(payload) = key.and_then(|key| key.open_payload(number, header, sealed)) else {
             self.forgery_count += 1;
-            let is_within_limit = self.forgery_count < state.keys.remote.integrity_limit();
-            return if is_within_limit { Ok(None) } else { Err(ErrorCode::AeadLimitReached) };
-        }
+            return if self.forgery_count < INTEGRITY_LIMIT { Ok(None) } else { Err(ErrorCode::AeadLimitReached) };
+        };
         if header[0] & RESERVED_BITS != 0 || payload.is_empty() {
             return Err(ErrorCode::ProtocolViolation);
         }
@@ -143,9 +202,24 @@ impl Protection {
             self.update_keys();
         }
         if is_current || is_update {
-            let first_number = self.state.first_received_number.get_or_insert(number);
+            let first_number = self.first_received_number.get_or_insert(number);
             *first_number = number.min(*first_number);
         }
-        Ok(Some(number))
+        Ok(Some((number, payload)))
     }
+}
+
+/// Returns `None` if `packet` is too short for a sample.
+#[inline]
+fn compute_mask(key: &QuicHeaderKey, packet: &[u8], number_offset: usize) -> Option<[u8; 5]> {
+    Some(key.compute_mask(packet.get(number_offset + SAMPLE_OFFSET..)?.first_chunk::<SAMPLE_LENGTH>()?))
+}
+
+/// Applies `mask` to the number of `packet`, whose first byte is unmasked, and returns the length of that number.
+#[inline]
+fn mask_number(packet: &mut [u8], number_offset: usize, [_, mask @ ..]: [u8; 5]) -> usize {
+    let length = 1 + usize::from(packet[0] & 3);
+    let bytes = packet[number_offset..].first_chunk_mut().expect("a sample follows the number");
+    *bytes = (u32::from_be_bytes(*bytes) ^ (u32::from_be_bytes(mask) & (u32::MAX << (32 - 8 * length)))).to_be_bytes();
+    length
 }

@@ -6,6 +6,7 @@
 
 mod closing;
 mod error;
+mod key_schedule;
 mod keys;
 mod path;
 mod peer_ids;
@@ -19,9 +20,9 @@ use std::time::Duration;
 use blindrelay_proto::node::MAX_DATAGRAM_LENGTH;
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Entropy, Instant};
-use bytes::BytesMut;
 
 pub use self::closing::Closing;
+pub use self::key_schedule::TrafficSecret;
 pub use self::keys::KeyHandoff;
 use self::keys::Protection;
 use self::path::Path;
@@ -43,18 +44,19 @@ pub struct Handoff {
     pub keys: KeyHandoff,
     pub window: ReceiveWindow,
     pub peer_ids: PeerIds,
+    /// The client's transport parameters, encoded.
+    pub parameters: Vec<u8>,
 }
 
 /// What the sessions of one server share.
 pub struct Resources {
     entropy: Entropy,
-    payload: BytesMut,
     frames: Vec<u8>,
 }
 
 impl Resources {
     pub fn new(entropy: Entropy) -> Self {
-        Self { entropy, payload: BytesMut::new(), frames: Vec::new() }
+        Self { entropy, frames: Vec::new() }
     }
 }
 
@@ -112,8 +114,6 @@ impl Established {
         permit: Permit,
         resources: &mut Resources,
     ) -> Self {
-        let mut parameters = Vec::new();
-        handoff.keys.tls.transport_parameters().into_iter().flatten().for_each(|peer| peer.write(&mut parameters));
         let mut path = Path::new(proven_address);
         path.change_address(now, address, &mut resources.entropy);
         // quinn-proto does not tell which of its frames the client has, so all that matter are repeated.
@@ -129,9 +129,9 @@ impl Established {
             last_sent: now,
             ack_deadline: Some(now),
             unacknowledged_length: 0,
-            max_packet_length: find_parameter(&parameters, MAX_UDP_PAYLOAD_SIZE)
+            max_packet_length: find_parameter(&handoff.parameters, MAX_UDP_PAYLOAD_SIZE)
                 .map_or(MAX_DATAGRAM_LENGTH, |length| length.min(MAX_DATAGRAM_LENGTH)),
-            max_datagram_frame_length: find_parameter(&parameters, MAX_DATAGRAM_FRAME_SIZE).unwrap_or(0),
+            max_datagram_frame_length: find_parameter(&handoff.parameters, MAX_DATAGRAM_FRAME_SIZE).unwrap_or(0),
             reliable: ReliableFrames { frames, packet_numbers: Vec::new(), send_time: Some(now) },
             held_datagrams: Vec::new(),
             is_closed: false,

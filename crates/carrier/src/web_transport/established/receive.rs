@@ -56,21 +56,18 @@ impl Established {
         &mut self,
         now: Instant,
         (source, packet): (SocketAddr, &mut [u8]),
-        Resources { entropy, payload, .. }: &mut Resources,
+        Resources { entropy, .. }: &mut Resources,
         outbox: &mut Outbox,
         handle_event: &mut impl FnMut(Event<'_>),
     ) -> Result<bool, ErrorCode> {
-        let expected_number = self.window.next_number();
-        let number = self.protection.open_packet(packet, 1 + CONNECTION_ID_LENGTH, expected_number, payload)?;
-        let Some(number) = number.filter(|number| self.window.insert_number(*number)) else {
-            self.permit.table().count_event(if number.is_some() {
-                "quic_duplicate_packet"
-            } else {
-                "quic_invalid_packet"
-            });
+        let (expected_number, packet_length) = (self.window.next_number(), packet.len());
+        let opened = self.protection.open_packet(packet, 1 + CONNECTION_ID_LENGTH, expected_number)?;
+        let Some((number, mut frames)) = opened.filter(|(number, _)| self.window.insert_number(*number)) else {
+            let reason = if opened.is_some() { "quic_duplicate_packet" } else { "quic_invalid_packet" };
+            self.permit.table().count_event(reason);
             return Ok(false);
         };
-        let (mut summary, mut frames) = (PacketSummary::default(), &payload[..]);
+        let mut summary = PacketSummary::default();
         while !frames.is_empty() && !self.is_closed {
             let frame = read_frame(&mut frames).ok_or(ErrorCode::FrameEncoding)?;
             summary.is_ack_eliciting |= !matches!(frame, Frame::Padding | Frame::Ack(_));
@@ -94,14 +91,14 @@ impl Established {
             }
         }
         if summary.responses.is_empty() {
-            self.path.add_credit(now, source, packet.len());
+            self.path.add_credit(now, source, packet_length);
         } else {
             // The response uses the credit of its challenge. Unpadded, it is at most a connection ID longer than that.
-            let is_padded = self.path.has_proven(source) || AMPLIFICATION_FACTOR * packet.len() >= MIN_MTU;
+            let is_padded = self.path.has_proven(source) || AMPLIFICATION_FACTOR * packet_length >= MIN_MTU;
             self.write_packet(source, &[&summary.responses], if is_padded { MIN_MTU } else { 0 }, outbox);
         }
         if summary.is_ack_eliciting {
-            self.unacknowledged_length += packet.len();
+            self.unacknowledged_length += packet_length;
             let is_urgent = summary.is_urgent
                 || number != expected_number
                 || self.unacknowledged_length >= MAX_UNACKNOWLEDGED_LENGTH;

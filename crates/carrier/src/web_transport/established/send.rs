@@ -1,6 +1,7 @@
 //! The server's packets.
 
 use std::net::SocketAddr;
+use std::slice::Chunks;
 
 use blindrelay_proto::{Instant, Outbox, Transmit};
 
@@ -36,7 +37,7 @@ impl Established {
             0 => MIN_MTU - self.get_overhead() - DATAGRAM_PREFIX.len(),
             _ => datagrams.segment_length,
         };
-        remaining.for_each(|datagram| self.write_datagram(&[], datagram, outbox));
+        self.write_segments(remaining, datagrams.segment_length, outbox);
         let ack = self.take_ack(now, &mut resources.frames);
         if ack.is_empty() || last_datagram.len() + ack.len() <= max_length.min(self.get_max_datagram_length()) {
             self.write_datagram(ack, last_datagram, outbox);
@@ -147,6 +148,22 @@ impl Established {
         }
     }
 
+    /// Like `write_datagram` for each of `datagrams`, which all have `datagram_length` bytes.
+    fn write_segments(&mut self, datagrams: Chunks<'_, u8>, datagram_length: usize, outbox: &mut Outbox) {
+        let datagram_count = datagrams.len();
+        if datagram_length > self.get_max_datagram_length() || !self.protection.has_fixed_header(datagram_count) {
+            return datagrams.for_each(|datagram| self.write_datagram(&[], datagram, outbox));
+        }
+        let (address, connection_id) = (self.path.address(), self.peer_ids.active_id());
+        let length = self.get_overhead() + DATAGRAM_PREFIX.len() + datagram_length;
+        for datagram in datagrams {
+            self.protection.seal_packet(outbox.append(address, length), connection_id, &[DATAGRAM_PREFIX, datagram]);
+        }
+        for packet in outbox.get_tail_mut(datagram_count * length).chunks_exact_mut(length) {
+            self.protection.protect_header(packet, 1 + connection_id.len());
+        }
+    }
+
     /// Appends and returns a packet with the concatenated `frames`, padded to `min_length`. The caller checks the credit.
     pub(super) fn write_packet<'a>(
         &mut self,
@@ -158,6 +175,7 @@ impl Established {
         let length = self.get_overhead() + frames.iter().map(|part| part.len()).sum::<usize>();
         let packet = outbox.append(destination, length.max(min_length));
         self.protection.seal_packet(packet, self.peer_ids.active_id(), frames);
+        self.protection.protect_header(packet, 1 + self.peer_ids.active_id().len());
         packet
     }
 }
