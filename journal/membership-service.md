@@ -17,8 +17,9 @@ request sees the lapse, or the issue ended before the removal started, which the
 and an activation waits for that lease. A flag for "removal in progress" was the first idea, but with a repeated lapse at two instances the first one to finish clears it for both.
 A removal that outlasts its lease errs toward refusing access, and the next request repairs it.
 
-**A command's removal** writes no event. Without care, the repetition of an old activation would undo it. Its serial is its Unix time, so it counts as a lapse at that time if it is above
-both the lease and the highest serial that the service has recorded as its own. That serial alone is not enough, since an instance can die before it records it.
+**A command's removal** writes no event. Without care, the repetition of an old activation would undo it. Its removal bound is its Unix time, so it counts as a lapse at that time unless it is within
+the service's lease. The first version compared the revoked serial instead, and the load test failed about once in ten runs on a busy host: each concurrent repetition of a lapse raises that serial by 1, the third
+reached the lease's end, and a newer activation was answered with `lapsed`. The serial now decides only for removals without a bound, if it is a minute past the lease and above the highest that the service has recorded as its own.
 
 **Links are deterministic:** the ticket's key derives from the credential's seed, the subscriber and the serial. So a repeated request returns the same link, and nothing is stored.
 

@@ -6,6 +6,9 @@ use blindrelay_proto::{Serial, SubscriberId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+/// Each concurrent repetition of a removal raises the serial by 1, so an instance's own can exceed its lease by this much.
+const MAX_SERIAL_LEAD_S: u32 = 60;
+
 /// The Unix time of an event in seconds, by the clock of the system that has decided it.
 pub type EventTime = u32;
 
@@ -93,12 +96,15 @@ impl Record {
         self.register.state == SubscriberState::Removed && self.register.revoked_serial >= self.gap_serial
     }
 
-    /// Returns the time of the latest lapse. A removal by an administrator counts as one, and its serial is its time.
+    /// Returns the time of the latest lapse. A removal by an administrator counts as one, and its bound is its time.
     pub fn get_lapse_time(&self) -> EventTime {
-        let serial = self.register.revoked_serial.max(self.removal_bound).0.max(1);
-        let is_external =
-            self.requires_readmission() && serial > self.events.own_serial && serial >= self.events.lease_end;
-        self.events.lapse_time.max(if is_external { serial } else { 0 })
+        let Events { lapse_time, lease_end, own_serial, .. } = self.events;
+        let bound_time = Some(self.removal_bound.0).filter(|bound| *bound >= lease_end);
+        // A full roster and the release 0.1.0 store no bound, so only the serial shows their removals.
+        let min_serial = if lease_end == 0 { 0 } else { lease_end.saturating_add(MAX_SERIAL_LEAD_S) };
+        let serial = self.register.revoked_serial.0.max(1);
+        let serial_time = Some(serial).filter(|serial| *serial > own_serial && *serial >= min_serial);
+        lapse_time.max(bound_time.max(serial_time).filter(|_| self.requires_readmission()).unwrap_or(0))
     }
 
     /// Returns `None` for an unknown member. Of two events with the same time, the lapse counts.
@@ -140,7 +146,7 @@ mod tests {
             ((101, 100, 500, Removed), Some(Status::Active)),
             ((0, 0, 500, Removed), Some(Status::Active)),
             // An administrator has removed at the time 600.
-            ((101, 100, 502, Removed), Some(Status::Lapsed)),
+            ((101, 100, 600, Removed), Some(Status::Lapsed)),
             ((600, 100, 600, Removed), Some(Status::Lapsed)),
             ((601, 100, 600, Removed), Some(Status::Active)),
             ((101, 100, 600, Active), Some(Status::Active)),
@@ -148,6 +154,14 @@ mod tests {
         for ((activation_time, lapse_time, serial, state), expected_status) in cases {
             let record = create_record(activation_time, lapse_time, serial, state);
             assert_eq!(record.get_status(), expected_status, "{record:?}");
+        }
+    }
+
+    #[test]
+    fn bound_tells_repeated_own_removals_from_an_external_one() {
+        for (bound, expected_status) in [(500, Status::Active), (502, Status::Lapsed)] {
+            let record = Record { removal_bound: Serial(bound), ..create_record(101, 100, 502, Removed) };
+            assert_eq!(record.get_status(), Some(expected_status), "{record:?}");
         }
     }
 
