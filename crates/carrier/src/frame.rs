@@ -79,6 +79,7 @@ pub struct Ack<'a> {
     pub largest_number: u64,
     #[cfg_attr(not(any(test, feature = "emulator")), expect(dead_code, reason = "the server measures no round trip"))]
     pub delay: Duration,
+    pub range_count: u64,
     /// The length of the first range, and then a gap and a length for each further one.
     ranges: &'a [u8],
 }
@@ -183,7 +184,12 @@ fn read_ack<'a>(input: &mut &'a [u8]) -> Option<Frame<'a>> {
     let delay = Duration::from_micros(read_varint(input)?.saturating_mul(ACK_DELAY_UNIT_US));
     let (further_count, start) = (read_varint(input)?, *input);
     (0..further_count).try_fold(read_range(input, largest_number)?, |previous, _| read_next_range(input, &previous))?;
-    Some(Frame::Ack(Ack { largest_number, delay, ranges: &start[..start.len() - input.len()] }))
+    Some(Frame::Ack(Ack {
+        largest_number,
+        delay,
+        range_count: further_count + 1,
+        ranges: &start[..start.len() - input.len()],
+    }))
 }
 
 fn read_range(input: &mut &[u8], largest_number: u64) -> Option<Range<u64>> {

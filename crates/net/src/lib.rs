@@ -34,6 +34,6 @@ pub use impairment::{Direction, Impaired, Impairment, LinkModel, LinkProfile};
 pub use interface::Interface;
 pub use job_pool::JobPool;
 pub use route::{has_route, has_route_from};
-pub use socket::{ReceiveBuffer, Socket};
+pub use socket::{ReceiveBuffer, ShortPacketFilter, Socket};
 pub use system::is_on_fuse;
 pub use tunnels::{NoTunnels, Tunnels};

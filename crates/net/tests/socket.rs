@@ -101,6 +101,8 @@ fn ephemeral_socket_reports_each_peer_in_its_own_address_family() {
 
 #[cfg(target_os = "linux")]
 mod linux {
+    use blindrelay_net::ShortPacketFilter;
+
     use super::*;
 
     #[test]
@@ -122,6 +124,45 @@ mod linux {
             let error = Socket::bind_group(group[0].local_address(), second_count).unwrap_err();
             assert_eq!(error.kind(), std::io::ErrorKind::AddrInUse);
         }
+    }
+
+    #[test]
+    fn short_packet_filter_samples_only_short_headers_with_other_tags_and_is_no_overflow() {
+        let (mut sender, mut receiver) = (bind_loopback(), bind_loopback());
+        receiver.set_receive_offload(false);
+        let create_packet = |first_byte, tag: u16, length| {
+            let mut packet = [&[first_byte, 0][..], &tag.to_be_bytes()].concat();
+            packet.resize(length, 0);
+            packet
+        };
+        let mut filter = ShortPacketFilter {
+            min_length: 60,
+            sample_interval: u32::MAX,
+            first_exempt_tag: u16::MAX,
+            exempt_tag_count: 3,
+        };
+        receiver.set_short_packet_filter(Some(&filter)).unwrap();
+        let dropped = [(0x40, 2, 59), (0x40, u16::MAX - 1, 30), (0x7f, 0x100, 4)];
+        let passed = [(0x40, 2, 60), (0xc0, 2, 30), (0x40, u16::MAX, 30), (0x40, 0, 30), (0x40, 1, 59)];
+        let packets = Vec::from_iter(dropped.iter().chain(&passed).map(|&(a, b, c)| create_packet(a, b, c)));
+        send_datagrams(&mut sender, receiver.local_address(), &packets);
+        assert_eq!(receive_datagrams(&mut receiver, passed.len()).1, packets[dropped.len()..]);
+
+        filter.sample_interval = 4;
+        receiver.set_short_packet_filter(Some(&filter)).unwrap();
+        assert_eq!(Vec::from_iter(receiver.get_counters().iter()), [("quic_short_packet_filtered", 3)]);
+        send_datagrams(&mut sender, receiver.local_address(), &vec![packets[0].clone(); 200]);
+        receiver.set_short_packet_filter(Some(&filter)).unwrap();
+        assert!((100..195).contains(&receiver.get_counters().get("quic_short_packet_filtered")));
+        assert_eq!(receiver.get_counters().get("socket_receive_buffer_full"), 0);
+
+        socket2::SockRef::from(&receiver).set_recv_buffer_size(65_536).unwrap();
+        send_datagrams(&mut sender, receiver.local_address(), &vec![vec![0; 1200]; 500]);
+        while receiver.receive(&mut ReceiveBuffer::default(), |_, _| {}) {}
+        receiver.set_short_packet_filter(None).unwrap();
+        assert!((1..=500).contains(&receiver.get_counters().get("socket_receive_buffer_full")));
+        send_datagrams(&mut sender, receiver.local_address(), &packets);
+        assert_eq!(receive_datagrams(&mut receiver, packets.len()).1, packets);
     }
 
     #[test]

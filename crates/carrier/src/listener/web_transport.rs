@@ -6,7 +6,7 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::sync::Arc;
 
 use blindrelay_net::clock::get_instant;
-use blindrelay_net::{ReceiveBuffer, Socket};
+use blindrelay_net::{ReceiveBuffer, ShortPacketFilter, Socket};
 use blindrelay_proto::{Entropy, Instant, Outbox, Transmit};
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
@@ -29,6 +29,7 @@ pub struct WebTransportListener {
     buffer: ReceiveBuffer,
     outbox: Outbox,
     is_readable: bool,
+    packet_filter: Option<ShortPacketFilter>,
     drop_reporter: DropReporter,
     table: Arc<SessionTable>,
 }
@@ -49,11 +50,23 @@ impl WebTransportListener {
             buffer: ReceiveBuffer::default(),
             outbox: Outbox::default(),
             is_readable: false,
+            packet_filter: None,
             drop_reporter: DropReporter::default(),
             table: table.clone(),
         };
         let sockets = Socket::bind_quic_group(address, listener_count)?;
         Ok(sockets.into_iter().zip(0..listener_count).map(create_listener).collect())
+    }
+
+    /// Runs before the first packet of a handshake is sent, so that the client's replies are exempt.
+    fn update_packet_filter(&mut self, now: Instant) {
+        let filter = self.server.get_packet_filter(now);
+        if std::mem::replace(&mut self.packet_filter, filter) != filter {
+            #[cfg(target_os = "linux")]
+            if self.socket.set_short_packet_filter(filter.as_ref()).is_err() {
+                self.table.count_event("socket_filter_failed");
+            }
+        }
     }
 }
 
@@ -93,6 +106,7 @@ impl Listener for WebTransportListener {
 
     fn flush(&mut self, now: Instant, handle_event: &mut impl FnMut(SessionId, Event<'_>)) {
         self.server.advance(now, &mut self.outbox, handle_event);
+        self.update_packet_filter(now);
         self.socket.send(&mut self.outbox);
         if self.drop_reporter.is_due(now) {
             self.drop_reporter.report_drops(now, self.socket.get_counters(), &self.table);

@@ -5,3 +5,4 @@ mod handshakes;
 mod network;
 mod open_sessions;
 mod quinn_client;
+mod shedding;

@@ -5,6 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
+use blindrelay_net::ShortPacketFilter;
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Entropy, Instant, Outbox, Transmit};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
@@ -53,6 +54,15 @@ impl TestClient for Client {
     }
 }
 
+/// Returns whether the kernel would drop `packet`.
+fn is_filtered(filter: &ShortPacketFilter, packet: &[u8], entropy: &mut Entropy) -> bool {
+    let Some(tag) = packet.get(ShortPacketFilter::TAG_INDEX..).and_then(<[u8]>::first_chunk) else { return true };
+    packet.len() < filter.min_length
+        && packet[0] < 0x80
+        && u16::from_be_bytes(*tag).wrapping_sub(filter.first_exempt_tag) >= filter.exempt_tag_count
+        && !entropy.generate_u64().is_multiple_of(filter.sample_interval.into())
+}
+
 pub struct Network<C = Client> {
     pub now: Instant,
     pub server: Server,
@@ -69,6 +79,10 @@ pub struct Network<C = Client> {
     pub outbox: Outbox,
     pub server_outbox: Outbox,
     pub uplink_packet_count: usize,
+    /// The packets that have passed the server's filter.
+    pub read_count: usize,
+    /// The server's segmented sends to the client.
+    pub send_count: usize,
     /// The destination and the length of each of the server's packets.
     pub downlink_log: Vec<(SocketAddr, usize)>,
     pub server_datagrams: Vec<Vec<u8>>,
@@ -98,6 +112,8 @@ impl<C: TestClient> Network<C> {
             outbox: Outbox::default(),
             server_outbox: Outbox::default(),
             uplink_packet_count: 0,
+            read_count: 0,
+            send_count: 0,
             downlink_log: Vec::new(),
             server_datagrams: Vec::new(),
             client_datagrams: Vec::new(),
@@ -118,6 +134,7 @@ impl<C: TestClient> Network<C> {
     /// Returns when the next step is due.
     pub fn run_step(&mut self) -> Option<Instant> {
         let (now, arrival) = (self.now, self.now + ONE_WAY_DELAY);
+        let mut sampler = Entropy::from_seed(now.as_micros());
         let mut send_packet = |queue: &mut Packets, address, packet: &[u8]| {
             if self.entropy.generate_u64() % 100 >= self.loss_percent {
                 let peer_count = queue.iter().rev().take_while(|(time, ..)| self.reorders_packets && *time == arrival);
@@ -133,10 +150,15 @@ impl<C: TestClient> Network<C> {
             Event::Opened(_) | Event::Closed => {}
         };
         while let Some((_, source, mut packet)) = self.uplink.pop_front_if(|(time, ..)| *time <= now) {
+            if self.server.get_packet_filter(now).is_some_and(|filter| is_filtered(&filter, &packet, &mut sampler)) {
+                continue;
+            }
+            self.read_count += 1;
             self.server.handle_packet(now, source, &mut packet, &mut self.server_outbox, &mut handle_event);
         }
         self.server.advance(now, &mut self.server_outbox, &mut handle_event);
         for transmit in self.server_outbox.iter() {
+            self.send_count += usize::from(transmit.destination == self.client_address);
             for packet in transmit.datagrams() {
                 self.downlink_log.push((transmit.destination, packet.len()));
                 send_packet(&mut self.downlink, transmit.destination, packet);

@@ -129,14 +129,35 @@ fn every_packet_is_acknowledged_within_the_announced_delay() {
 
 #[test]
 fn acknowledgement_keeps_a_batch_in_one_segmented_send() {
-    for (last_length, expected_count) in [(952, BATCH_SIZE + 1), (500, BATCH_SIZE)] {
+    // The first packet takes it if the path has room, or else the last one, or else a packet of its own.
+    for (length, last_length, expected_count) in
+        [(952, 952, BATCH_SIZE), (1420, 500, BATCH_SIZE), (1420, 1420, BATCH_SIZE + 1)]
+    {
         let mut network = Network::<Client>::establish(0);
         network.client.send_datagram(network.now, b"report", &mut network.outbox);
         network.run_for(ONE_WAY_DELAY + Duration::from_millis(1));
-        network.send_to_client(&vec![7; (BATCH_SIZE - 1) * 952 + last_length], 952);
+        network.send_to_client(&vec![7; (BATCH_SIZE - 1) * length + last_length], length);
         assert_eq!(network.server_outbox.iter().len(), 1);
         network.run_for(ROUND_TRIP);
         assert_eq!((network.downlink_log.len(), network.client_datagrams.len()), (expected_count, BATCH_SIZE));
+    }
+}
+
+#[test]
+fn padded_packets_stay_within_the_length_that_the_link_has_probed() {
+    const OVERHEAD: usize = 21;
+    let mut network = Network::<Client>::establish(0);
+    for length in (1..=1420).rev() {
+        if length % 2 == 0 {
+            network.client.send_datagram(network.now, b"report", &mut network.outbox);
+        }
+        network.run_for(ONE_WAY_DELAY + Duration::from_millis(1));
+        (network.downlink_log, network.client_datagrams) = Default::default();
+        network.send_to_client(&vec![7; 3 * length], length);
+        network.run_for(ONE_WAY_DELAY + Duration::from_millis(1));
+        assert_eq!(network.client_datagrams, vec![vec![7; length]; 3]);
+        let max_length = if length + OVERHEAD <= MIN_MTU { MIN_MTU } else { 1420 + OVERHEAD };
+        assert!(network.downlink_log.iter().all(|(_, length)| *length <= max_length), "{:?}", network.downlink_log);
     }
 }
 

@@ -14,11 +14,13 @@ use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider};
 use wtransport_proto::WEBTRANSPORT_ALPN;
 
 use super::handoff::RecordingConfig;
+use super::shedding::TagSlot;
 use crate::session::IDLE_TIMEOUT;
 use crate::tls::{CertificateResolver, create_provider_config};
 
-/// The length of the server's connection IDs: a worker's index, and those of `HashedConnectionIdGenerator`.
-pub const CONNECTION_ID_LENGTH: usize = 9;
+/// A connection ID starts with a worker's index and a tag. One of `HashedConnectionIdGenerator` follows.
+const PREFIX_LENGTH: usize = 3;
+pub const CONNECTION_ID_LENGTH: usize = PREFIX_LENGTH + 8;
 /// Replaces QUIC's 333 ms, with which one lost handshake packet costs a second.
 const INITIAL_RTT: Duration = Duration::from_millis(50);
 /// The most bytes of datagrams that quinn-proto queues for a session, and the longest that it announces.
@@ -32,21 +34,26 @@ const STREAM_WINDOW_LENGTH: u32 = 16 << 10;
 /// Issues connection IDs that start with a worker's index, by which the kernel selects that worker's socket.
 struct SteeredIdGenerator {
     worker_index: u8,
+    tag_slot: Arc<TagSlot>,
     suffix_generator: HashedConnectionIdGenerator,
 }
 
 impl ConnectionIdGenerator for SteeredIdGenerator {
     fn generate_cid(&mut self) -> ConnectionId {
-        ConnectionId::new(&[&[self.worker_index], &*self.suffix_generator.generate_cid()].concat())
+        let suffix = self.suffix_generator.generate_cid();
+        // The start of another ID is random.
+        let random_id = self.suffix_generator.generate_cid();
+        let tag = self.tag_slot.take_tag().map_or([random_id[0], random_id[1]], u16::to_be_bytes);
+        ConnectionId::new(&[&[self.worker_index][..], &tag, &suffix].concat())
     }
 
     fn validate(&self, id: &ConnectionId) -> Result<(), InvalidCid> {
-        let suffix = id.get(1..self.cid_len()).ok_or(InvalidCid)?;
+        let suffix = id.get(PREFIX_LENGTH..self.cid_len()).ok_or(InvalidCid)?;
         self.suffix_generator.validate(&ConnectionId::new(suffix))
     }
 
     fn cid_len(&self) -> usize {
-        assert_eq!(1 + self.suffix_generator.cid_len(), CONNECTION_ID_LENGTH);
+        assert_eq!(PREFIX_LENGTH + self.suffix_generator.cid_len(), CONNECTION_ID_LENGTH);
         CONNECTION_ID_LENGTH
     }
 
@@ -84,11 +91,20 @@ impl ServerConfig {
         Self(tls)
     }
 
-    pub(super) fn create_endpoint(&self, worker_index: u8, entropy: &mut Entropy) -> (Endpoint, Arc<RecordingConfig>) {
+    pub(super) fn create_endpoint(
+        &self,
+        worker_index: u8,
+        tag_slot: Arc<TagSlot>,
+        entropy: &mut Entropy,
+    ) -> (Endpoint, Arc<RecordingConfig>) {
         let mut config = EndpointConfig::default();
         config.max_udp_payload_size(MAX_DATAGRAM_LENGTH as u16).expect("the length is valid in QUIC");
         config.cid_generator(move || {
-            Box::new(SteeredIdGenerator { worker_index, suffix_generator: HashedConnectionIdGenerator::new() })
+            Box::new(SteeredIdGenerator {
+                worker_index,
+                tag_slot: tag_slot.clone(),
+                suffix_generator: HashedConnectionIdGenerator::new(),
+            })
         });
         let recording_config = Arc::new(RecordingConfig::new(self.0.clone()));
         let mut server_config = quinn_proto::ServerConfig::with_crypto(recording_config.clone());

@@ -9,6 +9,7 @@ mod handshake;
 pub(crate) mod http;
 mod redundancy;
 mod server;
+pub(crate) mod shedding;
 
 pub use self::config::ServerConfig;
 pub use self::server::Server;

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use blindrelay_net::ShortPacketFilter;
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Entropy, Instant, Outbox, Transmit};
 use quinn_proto::{ConnectionHandle, DatagramEvent, Endpoint, EndpointEvent, Incoming};
@@ -15,6 +16,7 @@ use super::config::{CONNECTION_ID_LENGTH, ServerConfig};
 use super::established::{Closing, Established, Resources};
 use super::handoff::RecordingConfig;
 use super::handshake::{Handshake, Phase};
+use super::shedding::{MIN_SESSION_COUNT, TagClock, TagSlot};
 use crate::admission::SessionTable;
 use crate::session::{Event, SessionId};
 
@@ -50,6 +52,8 @@ pub struct Server {
     routes: FxHashMap<LocalId, SessionId>,
     timers: BTreeSet<(Instant, SessionId)>,
     acceptor: Acceptor,
+    tag_clock: TagClock,
+    tag_slot: Arc<TagSlot>,
     resources: Resources,
     table: Arc<SessionTable>,
 }
@@ -57,7 +61,8 @@ pub struct Server {
 impl Server {
     /// Returns the server of the worker `worker_index`, which is the first byte of each connection ID that it issues.
     pub fn new(config: &ServerConfig, worker_index: u8, table: Arc<SessionTable>, entropy: &mut Entropy) -> Self {
-        let (endpoint, recording_config) = config.create_endpoint(worker_index, entropy);
+        let tag_slot = Arc::new(TagSlot::default());
+        let (endpoint, recording_config) = config.create_endpoint(worker_index, tag_slot.clone(), entropy);
         Self {
             endpoint,
             recording_config,
@@ -65,6 +70,8 @@ impl Server {
             routes: FxHashMap::default(),
             timers: BTreeSet::new(),
             acceptor: Acceptor::new(table.clone()),
+            tag_clock: TagClock::new(entropy),
+            tag_slot,
             resources: Resources::new(entropy.fork()),
             table,
         }
@@ -73,6 +80,15 @@ impl Server {
     /// Sets how many handshakes start in a second. Further clients wait. `rate` is positive.
     pub fn set_handshake_rate(&mut self, rate: f64) {
         self.acceptor.pacer.set_rate(rate);
+    }
+
+    /// Returns which of the clients' packets the socket should drop at `now`. It changes about once a second.
+    pub fn get_packet_filter(&self, now: Instant) -> Option<ShortPacketFilter> {
+        self.is_shedding().then(|| self.tag_clock.create_filter(now))
+    }
+
+    fn is_shedding(&self) -> bool {
+        self.routes.len() >= MIN_SESSION_COUNT
     }
 
     /// Processes a UDP payload from `source`, which it may overwrite. An immediate reply goes to `outbox`.
@@ -89,6 +105,7 @@ impl Server {
             _ if self.acceptor.admit_long_packet(now, source) => None,
             _ => return,
         };
+        self.resources.defers_acks = self.is_shedding();
         let route = local_id.and_then(|local_id| self.routes.get(&local_id).copied());
         let Some(id) = route.or_else(|| self.handle_unrouted_packet(now, (source, packet), outbox, handle_event))
         else {
@@ -117,7 +134,10 @@ impl Server {
     pub fn send_datagrams(&mut self, now: Instant, id: SessionId, datagrams: Transmit<'_>, outbox: &mut Outbox) {
         if let Some(Some(Entry { session: Session::Established(session), .. })) = self.entries.get_mut(id.0) {
             session.send_datagrams(now, datagrams, &mut self.resources, outbox);
-            self.update_timer(id);
+            // Otherwise sending only postpones timeouts.
+            if session.is_closed() {
+                self.update_timer(id);
+            }
         }
     }
 
@@ -213,7 +233,9 @@ impl Server {
 
     fn start_handshake(&mut self, now: Instant, incoming: Incoming, phase: Phase, outbox: &mut Outbox) {
         let mut buffer = Vec::new();
+        self.tag_slot.set_tag(Some(self.tag_clock.get_tag(now)));
         let result = self.endpoint.accept(incoming, to_quic_time(now), &mut buffer, None);
+        self.tag_slot.set_tag(None);
         let recorder = self.recording_config.take_recorder();
         match result {
             Ok((ConnectionHandle(index), connection)) => {

@@ -12,6 +12,8 @@ mod neighbors;
 mod portable;
 #[cfg(target_os = "linux")]
 mod reply_addresses;
+#[cfg(target_os = "linux")]
+mod short_packet_filter;
 
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
@@ -51,6 +53,24 @@ enum Protocol {
     Quic,
 }
 
+/// Which QUIC packets with a short header the kernel drops before they reach a [`Socket`]. It needs Linux.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ShortPacketFilter {
+    /// Packets of at least this length pass.
+    pub min_length: usize,
+    /// One of this many other packets passes, at random. It is positive.
+    pub sample_interval: u32,
+    /// So do all whose tag is among the `exempt_tag_count` values from this one, which may wrap.
+    pub first_exempt_tag: u16,
+    /// See `first_exempt_tag`.
+    pub exempt_tag_count: u16,
+}
+
+impl ShortPacketFilter {
+    /// The index in a packet of its big-endian tag, which follows the first byte of the connection ID.
+    pub const TAG_INDEX: usize = 2;
+}
+
 /// A non-blocking, unconnected UDP socket. Errors that concern single datagrams are counted, not returned.
 ///
 /// IPv4 peers always appear as IPv4 addresses, also on a dual-stack socket. On Linux, a socket with a fixed port on all
@@ -66,6 +86,8 @@ pub struct Socket {
     reply_addresses: Option<reply_addresses::ReplyAddresses>,
     #[cfg(target_os = "linux")]
     neighbor_filter: neighbors::NeighborFilter,
+    #[cfg(target_os = "linux")]
+    filter_state: short_packet_filter::FilterState,
     counters: Counters,
 }
 
@@ -128,6 +150,8 @@ impl Socket {
             reply_addresses: linux::track_reply_addresses(&socket, address)?,
             #[cfg(target_os = "linux")]
             neighbor_filter: neighbors::NeighborFilter::default(),
+            #[cfg(target_os = "linux")]
+            filter_state: short_packet_filter::FilterState::default(),
             socket,
             counters: Counters::default(),
         })
@@ -141,7 +165,10 @@ impl Socket {
     /// Returns the counts of dropped datagrams, including those that the kernel dropped from a full receive buffer.
     pub fn get_counters(&self) -> Counters {
         let mut counters = self.counters.clone();
-        if let Some(drop_count @ 1..) = self.get_kernel_drop_count() {
+        let drop_count = self.get_kernel_drop_count();
+        #[cfg(target_os = "linux")]
+        let drop_count = drop_count.map(|count| self.filter_state.count_new_overflows(count));
+        if let Some(drop_count @ 1..) = drop_count {
             counters.add("socket_receive_buffer_full", drop_count.into());
         }
         counters
@@ -171,6 +198,8 @@ impl Socket {
         buffer: &mut ReceiveBuffer,
         mut handle_datagram: impl FnMut(Option<SystemTime>, SocketAddr, &mut [u8]),
     ) -> bool {
+        #[cfg(target_os = "linux")]
+        self.check_receive_buffer();
         match self.receive_batch(buffer, &mut handle_datagram) {
             Ok(message_count) => message_count == RECEIVE_BATCH_SIZE,
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => false,

@@ -137,7 +137,7 @@ impl Protection {
         self.update_number = self.next_number + CONFIDENTIALITY_LIMIT / 2;
     }
 
-    /// Fills all of `packet`: the header with `connection_id`, the concatenated `frames`, padding and the tag.
+    /// Fills all of `packet`: the header with `connection_id`, padding, the concatenated `frames` and the tag.
     /// The caller completes it with [`protect_header`](Self::protect_header).
     #[inline]
     pub fn seal_packet(&mut self, packet: &mut [u8], connection_id: &[u8], frames: &[&[u8]]) {
@@ -153,12 +153,14 @@ impl Protection {
         packet[number_offset..number_offset + number_bytes.len()].copy_from_slice(&number_bytes);
         let (header, sealed) = packet.split_at_mut(number_offset + number_length);
         let (payload, tag) = sealed.split_last_chunk_mut::<TAG_LENGTH>().expect("the packet has room for a tag");
-        let mut padding = &mut *payload;
-        for part in frames.iter().filter(|part| !part.is_empty()) {
-            padding.split_off_mut(..part.len()).expect("the packet has room for its frames").copy_from_slice(part);
-        }
+        // The last frame may lack a length, so the padding goes first.
+        let padding_length = payload.len() - frames.iter().map(|part| part.len()).sum::<usize>();
+        let (padding, mut remainder) = payload.split_at_mut(padding_length);
         if !padding.is_empty() {
             padding.fill(0);
+        }
+        for part in frames.iter().filter(|part| !part.is_empty()) {
+            remainder.split_off_mut(..part.len()).expect("the lengths add up").copy_from_slice(part);
         }
         *tag = self.local_key.seal_payload(number, header, payload);
     }

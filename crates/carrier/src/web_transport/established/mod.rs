@@ -4,6 +4,7 @@
 //! sent packets, seals each datagram straight into the outbox, and takes one number from an acknowledgement.
 //! `journal/quic-sender.md` compares it with quinn-proto, and lists its duties under RFC 9000 and RFC 9001.
 
+mod acks;
 mod closing;
 mod error;
 mod key_schedule;
@@ -21,12 +22,14 @@ use blindrelay_proto::node::MAX_DATAGRAM_LENGTH;
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Entropy, Instant};
 
+use self::acks::AckSchedule;
 pub use self::closing::Closing;
 pub use self::key_schedule::TrafficSecret;
 pub use self::keys::KeyHandoff;
 use self::keys::Protection;
 use self::path::Path;
 pub use self::peer_ids::PeerIds;
+pub use self::send::DATAGRAM_PREFIX;
 pub use self::window::ReceiveWindow;
 use super::http::{SERVER_CONTROL_STREAM_ID, SESSION_STREAM_ID, encode_control_stream, encode_response};
 use crate::admission::Permit;
@@ -50,13 +53,15 @@ pub struct Handoff {
 
 /// What the sessions of one server share.
 pub struct Resources {
+    /// Whether an acknowledgement may wait for the next datagram, beyond the announced delay.
+    pub defers_acks: bool,
     entropy: Entropy,
     frames: Vec<u8>,
 }
 
 impl Resources {
     pub fn new(entropy: Entropy) -> Self {
-        Self { entropy, frames: Vec::new() }
+        Self { defers_acks: false, entropy, frames: Vec::new() }
     }
 }
 
@@ -91,9 +96,7 @@ pub struct Established {
     last_received: Instant,
     /// When the node last sent a datagram.
     last_sent: Instant,
-    ack_deadline: Option<Instant>,
-    /// The weight of the packets that wait for an acknowledgement.
-    unacknowledged_length: usize,
+    acks: AckSchedule,
     max_packet_length: usize,
     max_datagram_frame_length: usize,
     reliable: ReliableFrames,
@@ -120,6 +123,8 @@ impl Established {
         let mut frames = vec![HANDSHAKE_DONE];
         frames.extend(encode_data_frame(STREAM, SERVER_CONTROL_STREAM_ID, &encode_control_stream()));
         frames.extend(encode_data_frame(STREAM, SESSION_STREAM_ID, &encode_response()));
+        let mut acks = AckSchedule::default();
+        acks.request_ack(Some(now));
         Self {
             protection: Protection::new(handoff.keys),
             peer_ids: handoff.peer_ids,
@@ -127,8 +132,7 @@ impl Established {
             window: handoff.window,
             last_received: now,
             last_sent: now,
-            ack_deadline: Some(now),
-            unacknowledged_length: 0,
+            acks,
             max_packet_length: find_parameter(&handoff.parameters, MAX_UDP_PAYLOAD_SIZE)
                 .map_or(MAX_DATAGRAM_LENGTH, |length| length.min(MAX_DATAGRAM_LENGTH)),
             max_datagram_frame_length: find_parameter(&handoff.parameters, MAX_DATAGRAM_FRAME_SIZE).unwrap_or(0),
@@ -138,6 +142,10 @@ impl Established {
             close_packet: None,
             permit,
         }
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.is_closed
     }
 
     /// Returns the state that replaces this one, once the session has ended. It then sends and accepts nothing.
@@ -155,7 +163,7 @@ impl Established {
 
     /// Returns when an acknowledgement and the reliable frames are due. An unproven address gets only challenges.
     fn get_frame_deadlines(&self) -> [Option<Instant>; 2] {
-        if self.path.is_proven() { [self.ack_deadline, self.reliable.send_time] } else { [None; 2] }
+        if self.path.is_proven() { [self.acks.deadline(), self.reliable.send_time] } else { [None; 2] }
     }
 
     fn get_idle_deadline(&self) -> Instant {

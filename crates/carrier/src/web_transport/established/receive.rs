@@ -12,11 +12,10 @@ use crate::session::Event;
 use crate::web_transport::config::CONNECTION_ID_LENGTH;
 use crate::web_transport::http::{SESSION_STREAM_ID, SESSION_STREAM_INDEX};
 
-/// An acknowledgement waits this long for a datagram to accompany. It is below QUIC's default `max_ack_delay` of 25 ms
-/// by the lateness of a busy thread's timers.
-const ACK_DELAY: Duration = Duration::from_millis(20);
-/// Packets of this total length are acknowledged at once, since a browser's congestion window may be only twice as long.
-const MAX_UNACKNOWLEDGED_LENGTH: usize = 1200;
+/// A client repeats each range until it knows that the server has seen it. Beyond this many the server says so.
+const MAX_QUIET_RANGE_COUNT: u64 = 4;
+/// Acknowledgements are deferred only within this time after a datagram, so that another one is likely to follow.
+const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(500);
 /// The most reliable frames that wait for an acknowledgement, in bytes.
 const MAX_RELIABLE_LENGTH: usize = 512;
 
@@ -56,7 +55,7 @@ impl Established {
         &mut self,
         now: Instant,
         (source, packet): (SocketAddr, &mut [u8]),
-        Resources { entropy, .. }: &mut Resources,
+        Resources { entropy, defers_acks, .. }: &mut Resources,
         outbox: &mut Outbox,
         handle_event: &mut impl FnMut(Event<'_>),
     ) -> Result<bool, ErrorCode> {
@@ -98,12 +97,8 @@ impl Established {
             self.write_packet(source, &[&summary.responses], if is_padded { MIN_MTU } else { 0 }, outbox);
         }
         if summary.is_ack_eliciting {
-            self.unacknowledged_length += packet_length;
-            let is_urgent = summary.is_urgent
-                || number != expected_number
-                || self.unacknowledged_length >= MAX_UNACKNOWLEDGED_LENGTH;
-            let deadline = if is_urgent { now } else { now + ACK_DELAY };
-            self.ack_deadline = Some(self.ack_deadline.unwrap_or(deadline).min(deadline));
+            let may_defer = *defers_acks && !summary.is_urgent && now < self.last_sent + MAX_BATCH_INTERVAL;
+            self.acks.record_packet(now, packet_length, summary.is_urgent || number != expected_number, may_defer);
         }
         self.release_held_datagrams(outbox);
         if self.reliable.frames.len() <= MAX_RELIABLE_LENGTH { Ok(true) } else { Err(ErrorCode::ConnectionIdLimit) }
@@ -120,6 +115,9 @@ impl Established {
         match frame {
             Frame::Ack(ack) => {
                 self.protection.record_acknowledgement(ack.largest_number)?;
+                if ack.range_count > MAX_QUIET_RANGE_COUNT {
+                    self.acks.request_ack(None);
+                }
                 let is_acknowledged = |number| ack.iterate_ranges().any(|range| range.contains(number));
                 if self.reliable.packet_numbers.iter().any(is_acknowledged) {
                     self.reliable = Default::default();

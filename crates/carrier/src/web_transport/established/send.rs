@@ -4,13 +4,16 @@ use std::net::SocketAddr;
 use std::slice::Chunks;
 
 use blindrelay_proto::{Instant, Outbox, Transmit};
+use blindrelay_transport::LONG_DATAGRAM_LENGTH;
 
 use super::error::ErrorCode;
 use super::{Established, Resources};
 use crate::frame::{APPLICATION_CLOSE, DATAGRAM, MIN_MTU, PATH_CHALLENGE, TAG_LENGTH, TRANSPORT_CLOSE, write_varints};
 use crate::web_transport::http::{NO_ERROR, SESSION_STREAM_INDEX};
 
-const DATAGRAM_PREFIX: &[u8] = &[DATAGRAM, SESSION_STREAM_INDEX];
+pub const DATAGRAM_PREFIX: &[u8] = &[DATAGRAM, SESSION_STREAM_INDEX];
+/// A payload of whole AES blocks is sealed a twelfth faster.
+const BLOCK_LENGTH: usize = 16;
 /// The most datagrams that wait for the proof of an address: a second of video.
 const MAX_HELD_COUNT: usize = 128;
 
@@ -32,13 +35,12 @@ impl Established {
         }
         let mut remaining = datagrams.datagrams();
         let Some(last_datagram) = remaining.next_back() else { return };
-        // An acknowledgement in any other packet, or one that made the last the longest, would end the segmented send.
+        let mut ack = self.take_ack(now, &mut resources.frames);
+        // A packet that is longer than the others would end the segmented send.
         let max_length = match remaining.len() {
             0 => MIN_MTU - self.get_overhead() - DATAGRAM_PREFIX.len(),
-            _ => datagrams.segment_length,
+            _ => self.write_segments(&mut ack, remaining, datagrams.segment_length, outbox),
         };
-        self.write_segments(remaining, datagrams.segment_length, outbox);
-        let ack = self.take_ack(now, &mut resources.frames);
         if ack.is_empty() || last_datagram.len() + ack.len() <= max_length.min(self.get_max_datagram_length()) {
             self.write_datagram(ack, last_datagram, outbox);
         } else {
@@ -106,8 +108,7 @@ impl Established {
     /// Makes `buffer` the ACK frame that is scheduled, if any, and returns it.
     fn take_ack<'a>(&mut self, now: Instant, buffer: &'a mut Vec<u8>) -> &'a [u8] {
         buffer.clear();
-        if self.ack_deadline.take().is_some() {
-            self.unacknowledged_length = 0;
+        if std::mem::take(&mut self.acks).is_pending() {
             self.window.write_ack(now - self.last_received, buffer);
         }
         buffer
@@ -148,20 +149,41 @@ impl Established {
         }
     }
 
-    /// Like `write_datagram` for each of `datagrams`, which all have `datagram_length` bytes.
-    fn write_segments(&mut self, datagrams: Chunks<'_, u8>, datagram_length: usize, outbox: &mut Outbox) {
-        let datagram_count = datagrams.len();
+    /// Appends packets of one length for `datagrams`, which all have `datagram_length` bytes. Returns the length of a
+    /// datagram that would fill such a packet.
+    ///
+    /// The first packet takes `ack` if the path has room for padding the others. The client then stops repeating its old
+    /// ranges before it acknowledges this batch.
+    fn write_segments(
+        &mut self,
+        ack: &mut &[u8],
+        datagrams: Chunks<'_, u8>,
+        datagram_length: usize,
+        outbox: &mut Outbox,
+    ) -> usize {
+        let (datagram_count, overhead) = (datagrams.len(), self.get_overhead() + DATAGRAM_PREFIX.len());
         if datagram_length > self.get_max_datagram_length() || !self.protection.has_fixed_header(datagram_count) {
-            return datagrams.for_each(|datagram| self.write_datagram(&[], datagram, outbox));
+            datagrams.for_each(|datagram| self.write_datagram(&[], datagram, outbox));
+            return datagram_length;
         }
-        let (address, connection_id) = (self.path.address(), self.peer_ids.active_id());
-        let length = self.get_overhead() + DATAGRAM_PREFIX.len() + datagram_length;
+        // A link sends datagrams beyond QUIC's least MTU only after a probe of its longest has passed.
+        let path_limit = if overhead + datagram_length <= MIN_MTU { MIN_MTU - overhead } else { LONG_DATAGRAM_LENGTH };
+        let max_length = path_limit.min(self.get_max_datagram_length()).max(datagram_length);
+        let mut first_frames = if datagram_length + ack.len() <= max_length { std::mem::take(ack) } else { &[] };
+        let min_length = datagram_length + first_frames.len();
+        let aligned_length =
+            (DATAGRAM_PREFIX.len() + min_length).next_multiple_of(BLOCK_LENGTH) - DATAGRAM_PREFIX.len();
+        let padded_length = if aligned_length <= max_length && ack.is_empty() { aligned_length } else { min_length };
+        let (address, connection_id, length) =
+            (self.path.address(), self.peer_ids.active_id(), overhead + padded_length);
         for datagram in datagrams {
-            self.protection.seal_packet(outbox.append(address, length), connection_id, &[DATAGRAM_PREFIX, datagram]);
+            let frames = [std::mem::take(&mut first_frames), DATAGRAM_PREFIX, datagram];
+            self.protection.seal_packet(outbox.append(address, length), connection_id, &frames);
         }
         for packet in outbox.get_tail_mut(datagram_count * length).chunks_exact_mut(length) {
             self.protection.protect_header(packet, 1 + connection_id.len());
         }
+        padded_length
     }
 
     /// Appends and returns a packet with the concatenated `frames`, padded to `min_length`. The caller checks the credit.
