@@ -25,6 +25,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindrelay_proto::{Instant, Now};
+pub use browser::Browser;
 pub use credentials::Credentials;
 pub use generator::{Generator, Network, SocketId};
 use serde::{Deserialize, Serialize};

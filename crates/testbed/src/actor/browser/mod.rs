@@ -22,6 +22,7 @@ pub struct Browser<N> {
 }
 
 impl<N: Node> Browser<N> {
+    /// Returns a browser without sessions. `get_trust` supplies the manifest with the gateways.
     pub fn new(bootstrap: &Bootstrap, get_trust: fn(&N) -> &Trust, mut entropy: Entropy) -> Box<Self> {
         Box::new(Self {
             router: TunnelRouter::new(Carrier::WebTransport, bootstrap, entropy.fork()),
@@ -68,10 +69,12 @@ impl<N: Node> Browser<N> {
         self.packets.clear();
     }
 
+    /// Returns when [`route_outbox`](Self::route_outbox) must run next.
     pub fn poll_timeout(&self) -> Option<Instant> {
         find_earliest([self.router.poll_timeout(), self.connector.poll_timeout()])
     }
 
+    /// Returns the counts of packets, handshakes and drops.
     pub fn get_counters(&self) -> Counters {
         let mut counters = self.connector.counters.clone();
         counters.merge(self.router.counters());
