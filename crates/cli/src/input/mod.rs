@@ -4,3 +4,4 @@ pub mod hosts;
 pub mod names;
 mod rows;
 pub mod spreadsheet;
+pub mod web_vtt;

@@ -1,9 +1,7 @@
 //! The text and the files of `call`.
 
 use std::cell::RefCell;
-use std::fs::File;
 use std::future::pending;
-use std::io::{BufRead, BufReader, Read};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -16,6 +14,7 @@ use clap::Args;
 use serde_json::json;
 use tokio::sync::{mpsc, watch};
 
+use super::line_input::{check_line_input, spawn_line_reader};
 use crate::failure::failure;
 use crate::output::Output;
 
@@ -64,10 +63,7 @@ impl ChatSession {
         for path in &options.send_file {
             check_file(path).map_err(|error| failure!(InvalidInput, "--send-file {path:?}: {error}"))?;
         }
-        if let Some(path) = options.text_input.as_ref().filter(|path| !path.exists() || path.is_file() || path.is_dir())
-        {
-            return Err(failure!(InvalidInput, "--text-input {path:?} is not a pipe or a terminal"));
-        }
+        options.text_input.iter().try_for_each(|path| check_line_input("--text-input", path))?;
         if let Some(directory) = &options.save_files {
             StagedFile::new(&directory.join("file"))
                 .map_err(|error| failure!(InvalidInput, "--save-files: {error}"))?;
@@ -120,23 +116,9 @@ impl ChatSession {
         let Some(path) = self.options.text_input.clone() else { return pending().await };
         let (sender, mut lines) = mpsc::unbounded_channel();
         let (current, output) = (self.current.subscribe(), self.output);
-        // A named pipe opens only once it has a writer, and ends with each writer.
-        std::thread::spawn(move || {
-            while let Ok(mut reader) = File::open(&path).map(BufReader::new) {
-                let mut line = Vec::new();
-                while (&mut reader)
-                    .take(MAX_TEXT_LENGTH as u64)
-                    .read_until(b'\n', &mut line)
-                    .is_ok_and(|length| length > 0)
-                {
-                    // A line belongs to the call during which it was read, and never to a later one.
-                    let _ =
-                        sender.send((String::from_utf8_lossy(&line).trim_end().to_owned(), current.borrow().clone()));
-                    line.clear();
-                }
-                std::thread::sleep(Duration::from_millis(100));
-            }
-            output.print_warning(format_args!("--text-input {path:?} can no longer be opened"));
+        // A line belongs to the call during which it was read, and never to a later one.
+        spawn_line_reader(output, "--text-input", path, move |line| {
+            drop(sender.send((line, current.borrow().clone())))
         });
         while let Some((line, chat)) = lines.recv().await {
             let result = match chat {

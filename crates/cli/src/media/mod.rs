@@ -1,12 +1,14 @@
 //! `publish`, `watch` and `call`: a client of the SDK between a source and a sink of frames.
 
 mod answer;
+mod audience;
 pub(crate) mod call;
 pub(crate) mod carrier;
 mod chat;
 mod distributor_warnings;
 mod endpoint;
 pub mod framing;
+mod line_input;
 pub(crate) mod publish;
 mod publisher_metrics;
 mod session;

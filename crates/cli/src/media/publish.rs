@@ -10,6 +10,7 @@ use blindrelay_client::node::{PublisherConfig, PublisherEnd, PublisherEvent, Pub
 use blindrelay_client::{Error, OutgoingFrame, Publisher};
 use clap::Args;
 
+use super::audience::{AudienceOptions, PublisherAudience};
 use super::distributor_warnings::DistributorWarnings;
 use super::publisher_metrics::PublisherMetrics;
 use super::session::{Client, STANDBY_STATE_NAME, SessionOptions, State, Update, run_session};
@@ -43,12 +44,15 @@ pub struct PublishOptions {
     source: SourceOptions,
     #[command(flatten)]
     session: SessionOptions,
+    #[command(flatten)]
+    audience: AudienceOptions,
 }
 
 pub async fn publish_channel(context: &Context, options: PublishOptions) -> Result<()> {
     options.source.check_exclusive_input(context.passphrase_file.as_deref(), "--passphrase-file")?;
     let (credential, trust) = context.load_credential(&options.credential, &options.manifest, "publisher")?;
     let role = if options.standby { SenderRole::Standby } else { SenderRole::Publisher };
+    let audience = PublisherAudience::new(options.audience, context.output)?;
     let source = Source::open(&options.source, role, context.output)?;
     let expiry = credential.credential().expiry;
     let metrics = options.metrics.map(|address| PublisherMetrics::start(address, expiry)).transpose()?;
@@ -63,18 +67,26 @@ pub async fn publish_channel(context: &Context, options: PublishOptions) -> Resu
     let needs_vacancy = options.source.is_unnamed() && !options.standby;
     let client = PublishClient {
         publisher,
+        audience,
         metrics,
         distributor_warnings,
         needs_vacancy,
         vacancy_deadline: Cell::new(None),
         live_since: OnceCell::new(),
     };
-    let session = run_session(context.output, &options.session, &client, Some(source), Sink::default());
+    let session = async {
+        tokio::select! {
+            biased;
+            () = client.audience.send_inputs(&client.publisher) => Ok(()),
+            result = run_session(context.output, &options.session, &client, Some(source), Sink::default()) => result,
+        }
+    };
     context.run_storing_manifests(&options.manifest, || client.publisher.get_trust(), session).await
 }
 
 struct PublishClient {
     publisher: Publisher,
+    audience: PublisherAudience,
     metrics: Option<PublisherMetrics>,
     distributor_warnings: DistributorWarnings,
     /// Whether the command fails instead of replacing another publisher.
@@ -115,6 +127,10 @@ impl Client for PublishClient {
             PublisherEvent::KeyframeRequested => Update::KeyframeRequested,
             PublisherEvent::Bitrate { bits_per_second } => Update::Bitrate { bits_per_second },
             PublisherEvent::Carrier(event) => Update::Carrier(event),
+            PublisherEvent::QuestionArrived => {
+                self.audience.moderator.print_questions(&self.publisher).await;
+                Update::Unknown
+            }
             _ => Update::Unknown,
         })
     }
@@ -124,6 +140,9 @@ impl Client for PublishClient {
     }
 
     async fn send_frames(&self, frames: Vec<OutgoingFrame>, capture_time: Option<Instant>) -> Result<(), Error> {
+        if let Some((captions, frame)) = self.audience.captions.as_ref().zip(frames.first()) {
+            captions.send_due_cues(&self.publisher, frame).await;
+        }
         self.publisher.send_renditions(frames, capture_time).await
     }
 
@@ -158,6 +177,7 @@ impl Client for PublishClient {
         // The calls fail only once the publisher has ended, which the session reports.
         let Ok(status) = self.publisher.get_status().await else { return };
         self.distributor_warnings.check_audience(&status);
+        self.audience.report_status(&status);
         if let Some(metrics) = &self.metrics
             && let Ok(counters) = self.publisher.get_counters().await
         {

@@ -63,6 +63,12 @@ impl PublisherMetrics {
                 ),
             ]);
         }
+        if let Some(summary) = status.audience_summary {
+            measurements.extend([
+                ("watching_viewers", "Viewers, as the relays count them", summary.viewer_count as f64),
+                ("stalled_viewers", "Those of them that are silent or over 2 s behind", summary.stalled_count as f64),
+            ]);
+        }
         let audience = &status.audience;
         self.server.set_sample(Sample {
             health: match status.state {

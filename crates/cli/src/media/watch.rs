@@ -14,6 +14,7 @@ use blindrelay_client::{Viewer, get_now};
 use blindrelay_proto::ViewerAccess;
 use clap::Args;
 
+use super::audience::{ViewerAudience, ViewerAudienceOptions};
 use super::session::{Client, SessionOptions, State, Update, poll_once, run_session};
 use super::sink::{Sink, SinkOptions};
 use crate::context::{Context, load_access_envelope};
@@ -41,6 +42,8 @@ pub struct WatchOptions {
     sink: SinkOptions,
     #[command(flatten)]
     session: SessionOptions,
+    #[command(flatten)]
+    audience: ViewerAudienceOptions,
 }
 
 pub async fn watch_channel(context: &Context, options: WatchOptions) -> Result<()> {
@@ -68,6 +71,7 @@ pub async fn watch_channel(context: &Context, options: WatchOptions) -> Result<(
         &options.session,
         &WatchClient {
             viewer,
+            audience: ViewerAudience::new(options.audience, context.output),
             output: context.output,
             position_file: position_file.into(),
             events: RefCell::default(),
@@ -95,6 +99,7 @@ fn load_access(context: &Context, path: &Path, key_path: Option<&Path>) -> Resul
 
 struct WatchClient {
     viewer: Viewer,
+    audience: ViewerAudience,
     output: Output,
     position_file: RefCell<Option<PositionFile>>,
     /// Events whose position is saved.
@@ -148,8 +153,15 @@ impl Client for WatchClient {
             ViewerEvent::Failover { reason } => Update::Failover { reason: reason.name() },
             ViewerEvent::RelayChanged { address } => Update::RelayChanged { address },
             ViewerEvent::Carrier(event) => Update::Carrier(event),
-            _ => Update::Unknown,
+            event => {
+                self.audience.handle_event(&self.viewer, event).await;
+                Update::Unknown
+            }
         })
+    }
+
+    fn check_end(&self) -> Result<()> {
+        self.audience.check_question()
     }
 
     async fn close(&self) {

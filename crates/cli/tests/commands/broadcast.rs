@@ -1,3 +1,4 @@
+mod audience;
 mod delivery;
 mod reception;
 

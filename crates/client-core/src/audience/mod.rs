@@ -19,7 +19,7 @@ pub(crate) use self::asker::Asker;
 #[doc(hidden)]
 pub use self::extensions::Extensions;
 pub(crate) use self::inbox::Inbox;
-pub use self::text::{MAX_TEXT_CHARACTERS, MAX_TITLE_CHARACTERS, TextError};
+pub use self::text::{MAX_TEXT_CHARACTERS, MAX_TITLE_CHARACTERS, TextError, normalize_message};
 pub(crate) use self::text_receiver::TextReceiver;
 pub(crate) use self::text_sender::TextSender;
 
@@ -38,7 +38,8 @@ pub struct BroadcastInfo {
 }
 
 impl BroadcastInfo {
-    fn normalize(mut self) -> Result<Self, TextError> {
+    /// Returns the info as viewers would get it: trimmed, and without control characters.
+    pub fn normalize(mut self) -> Result<Self, TextError> {
         self.title = text::normalize_line(&self.title, MAX_TITLE_CHARACTERS)?;
         self.shown_question = self.shown_question.as_deref().map(text::normalize_message).transpose()?;
         Ok(self)

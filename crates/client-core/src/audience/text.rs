@@ -40,7 +40,8 @@ pub fn normalize_line(text: &str, max_count: usize) -> Result<String, TextError>
     check_length(text.replace(is_control, " ").trim().to_owned(), max_count)
 }
 
-/// Like `normalize_line` for each line of `text`, without the empty lines. One must remain.
+/// Returns a caption or question as it would arrive: its lines trimmed, without empty ones, and with a space for each
+/// control character.
 pub fn normalize_message(text: &str) -> Result<String, TextError> {
     let mut lines = text.lines().map(|line| normalize_line(line, usize::MAX)).collect::<Result<Vec<_>, _>>()?;
     lines.retain(|line| !line.is_empty());

@@ -1,0 +1,141 @@
+//! WebVTT captions, from a file or line by line from a pipe.
+//!
+//! The standard's parser skips whatever is malformed. So it gets one block at a time, and a block without a result is an error.
+
+use std::time::Duration;
+
+use blindrelay_client::node::audience::MAX_TEXT_CHARACTERS;
+use fasrt::vtt::cue::{CueParser, CueToken};
+use fasrt::vtt::{Block, Parser};
+
+const TIMING_ARROW: &str = "-->";
+/// A block with more bytes is refused. Markup can make a valid cue much longer than its text.
+const MAX_BLOCK_LENGTH: usize = 64 * 1024;
+
+/// A cue without its markup and settings.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Cue {
+    /// From the start of the media.
+    pub start: Duration,
+    /// For how long it is shown.
+    pub duration: Duration,
+    /// It is not empty.
+    pub text: String,
+}
+
+/// Why a block is not a cue.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("line {line_number}: {cause}")]
+pub struct CueError {
+    line_number: usize,
+    cause: String,
+}
+
+/// Collects lines into blocks.
+#[derive(Default)]
+pub struct CueReader {
+    block: String,
+    has_timing_line: bool,
+    line_count: usize,
+    /// The number of the block's timing line, or else of its first line.
+    block_line_number: usize,
+}
+
+impl CueReader {
+    /// Takes the next `line`, without its line break. Returns the cue that it ends, or the error of that block.
+    pub fn push_line(&mut self, line: &str) -> Result<Option<Cue>, CueError> {
+        self.line_count += 1;
+        let line = line.trim_start_matches('\u{feff}').trim();
+        let is_timing_line = line.contains(TIMING_ARROW);
+        let ends_block = line.is_empty() || (is_timing_line && self.has_timing_line);
+        let result = if ends_block { self.finish_block() } else { Ok(None) };
+        if self.block.is_empty() || is_timing_line {
+            (self.block_line_number, self.has_timing_line) = (self.line_count, is_timing_line);
+        }
+        // What precedes a timing line is an identifier or the file's header.
+        if is_timing_line {
+            self.block.clear();
+        }
+        if !line.is_empty() && self.block.len() <= MAX_BLOCK_LENGTH {
+            self.block.extend([line, "\n"]);
+        }
+        result
+    }
+
+    fn finish_block(&mut self) -> Result<Option<Cue>, CueError> {
+        let block = std::mem::take(&mut self.block);
+        let create_error = |cause: String| CueError { line_number: self.block_line_number, cause };
+        let first_line = block.lines().next().unwrap_or_default();
+        if !std::mem::take(&mut self.has_timing_line) {
+            return match first_line.split_whitespace().next().map(str::to_ascii_uppercase).as_deref() {
+                None | Some("WEBVTT" | "NOTE" | "STYLE" | "REGION") => Ok(None),
+                Some(_) => Err(create_error("this text belongs to no cue; a blank line ends a cue".to_owned())),
+            };
+        }
+        let file = format!("WEBVTT\n\n{block}");
+        let Some(Ok(Block::Cue(cue))) = Parser::new(&file).next() else {
+            return Err(create_error("expected WebVTT times such as `00:01:02.500 --> 00:01:05.000`".to_owned()));
+        };
+        let (start, end) = (cue.header_ref().start().to_duration(), cue.header_ref().end().to_duration());
+        let mut text = String::new();
+        for token in CueParser::new(cue.body()) {
+            if let CueToken::Text(part) = token {
+                text.push_str(part.normalize());
+            }
+        }
+        let text = text.trim().to_owned();
+        if text.chars().count() > MAX_TEXT_CHARACTERS || block.len() > MAX_BLOCK_LENGTH {
+            return Err(create_error(format!("the cue has more than {MAX_TEXT_CHARACTERS} characters; split it")));
+        }
+        let duration =
+            end.checked_sub(start).ok_or_else(|| create_error("the cue ends before it starts".to_owned()))?;
+        Ok((!text.is_empty()).then_some(Cue { start, duration, text }))
+    }
+}
+
+/// Returns the cues of the file `text`, ordered by their start.
+pub fn parse_cues(text: &str) -> Result<Vec<Cue>, CueError> {
+    let (mut reader, mut cues) = (CueReader::default(), Vec::new());
+    for line in text.lines().flat_map(|line| line.split('\r')).chain([""]) {
+        cues.extend(reader.push_line(line)?);
+    }
+    cues.sort_by_key(|cue| cue.start);
+    Ok(cues)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FILE: &str = "WEBVTT - Briefing\nKind: captions\n\nSTYLE\n::cue { color: red }\n\nNOTE checked\n\n\
+        second\n01:00:02.000 --> 01:00:04.500 line:0\n<v Ada>Tom &amp; <i>Jerry</i>\n1 &lt; 2\n\n\
+        00:01.000 --> 00:02.000\nGrüße\n00:03.000 --> 00:04.000\n";
+
+    #[test]
+    fn file_gives_its_text_however_it_was_saved() {
+        let expected =
+            [(1000, 1000, "Grüße"), (3_602_000, 2500, "Tom & Jerry\n1 < 2")].map(|(start, duration, text)| Cue {
+                start: Duration::from_millis(start),
+                duration: Duration::from_millis(duration),
+                text: text.to_owned(),
+            });
+        for line_break in ["\n", "\r\n", "\r", " \n"] {
+            assert_eq!(parse_cues(&FILE.replace('\n', line_break)).unwrap(), expected, "line_break = {line_break:?}");
+        }
+    }
+
+    #[test]
+    fn malformed_block_is_an_error_that_names_its_line() {
+        let long_cue = format!("00:01.000 --> 00:02.000\n{}", "a".repeat(301));
+        for (block, expected) in [
+            ("1\n00:00:01,000 --> 00:00:02,000\nSubRip", "line 4: expected WebVTT times"),
+            ("00:01.000 --> 00:02.000\nFirst\n\nSecond", "line 6: this text belongs to no cue"),
+            ("00:01.000 -> 00:02.000\nShort arrow", "line 3: this text belongs to no cue"),
+            ("00:03.000 --> 00:02.000\nReversed", "line 3: the cue ends before it starts"),
+            (&long_cue, "line 3: the cue has more than 300 characters"),
+        ] {
+            let message = parse_cues(&format!("WEBVTT\n\n{block}")).unwrap_err().to_string();
+            assert!(message.starts_with(expected), "{message}");
+        }
+    }
+}

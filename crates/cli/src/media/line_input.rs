@@ -1,0 +1,46 @@
+//! Lines from a named pipe or a terminal.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, Read};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::Result;
+use blindrelay_client::node::chat::MAX_TEXT_LENGTH;
+
+use crate::failure::failure;
+use crate::output::Output;
+
+const REOPEN_DELAY: Duration = Duration::from_millis(100);
+
+/// Fails unless `path`, the value of `flag`, is a pipe or a terminal.
+pub fn check_line_input(flag: &str, path: &Path) -> Result<()> {
+    if !path.exists() || path.is_file() || path.is_dir() {
+        return Err(failure!(InvalidInput, "{flag} {path:?} is not a pipe or a terminal"));
+    }
+    Ok(())
+}
+
+/// Starts a thread that passes each line of `path` to `handle_line`, and an empty line whenever a writer has closed it.
+/// A line above `MAX_TEXT_LENGTH` bytes is split.
+pub fn spawn_line_reader(
+    output: Output,
+    flag: &'static str,
+    path: PathBuf,
+    mut handle_line: impl FnMut(String) + Send + 'static,
+) {
+    // A named pipe opens only once it has a writer, and ends with each writer.
+    std::thread::spawn(move || {
+        while let Ok(mut reader) = File::open(&path).map(BufReader::new) {
+            let mut line = Vec::new();
+            while (&mut reader).take(MAX_TEXT_LENGTH as u64).read_until(b'\n', &mut line).is_ok_and(|length| length > 0)
+            {
+                handle_line(String::from_utf8_lossy(&line).trim_end().to_owned());
+                line.clear();
+            }
+            handle_line(String::new());
+            std::thread::sleep(REOPEN_DELAY);
+        }
+        output.print_warning(format_args!("{flag} {path:?} can no longer be opened"));
+    });
+}

@@ -1,0 +1,105 @@
+//! Titles, captions, questions and the audience's totals between `publish` and `watch`.
+
+use std::io::Write;
+
+use blindrelay_net::process::Signal;
+use serde_json::json;
+
+use crate::support::{Cluster, Process, wait_until};
+
+fn create_pipe(cluster: &Cluster, name: &str) {
+    nix::unistd::mkfifo(&cluster.get_path(name), nix::sys::stat::Mode::S_IRWXU).unwrap();
+}
+
+fn write_pipe(cluster: &Cluster, name: &str, text: &str) {
+    std::fs::File::options().write(true).open(cluster.get_path(name)).unwrap().write_all(text.as_bytes()).unwrap();
+}
+
+#[track_caller]
+fn wait_for_question_state(viewer: &Process, state: &str) {
+    viewer.wait_for_stderr(&format!("\"question_state\":\"{state}\""));
+}
+
+#[test]
+fn editor_receives_shows_and_mutes_through_a_distributor() {
+    let mut cluster = Cluster::start(2, 1);
+    cluster.add_distributor();
+    ["commands", "captions"].iter().for_each(|name| create_pipe(&cluster, name));
+    let flags = "--title Budget --start-time 2100-01-01T18:00:00Z --moderation-input commands --captions captions";
+    let publisher = cluster.start_publisher(flags);
+    let mut asker = cluster.start_viewer("ada", "--ask <b>Why?\u{1b}[2J --captions");
+    let other = cluster.start_viewer("bob", "");
+    other.wait_for_stderr("\"title\":\"Budget\"");
+    assert_eq!(other.get_events("info")[0]["start_time"], "2100-01-01T18:00:00Z");
+    publisher.wait_for_stderr("\"viewer_count\":2");
+
+    write_pipe(&cluster, "commands", "OPEN\r\nshow 1\n");
+    publisher.wait_for_stderr("is not the number of one of the last");
+    wait_for_question_state(&asker, "received");
+    publisher.wait_for_stderr("\"event\":\"question\"");
+    let questions = publisher.get_events("question");
+    assert_eq!(
+        (&questions[0]["number"], &questions[0]["text"], questions.len()),
+        (&json!(1), &json!("<b>Why? [2J"), 1)
+    );
+    write_pipe(&cluster, "commands", "show 1\nmute 1\n");
+    other.wait_for_stderr("\"shown_question\":\"<b>Why? [2J\"");
+
+    write_pipe(
+        &cluster,
+        "captions",
+        "WEBVTT\n\n00:00 --> 00:01\nBad\n\n00:00.000 --> 10:00.000\n<v Ada>Good &amp; live",
+    );
+    asker.wait_for_stderr("\"text\":\"Good & live\"");
+    publisher.wait_for_stderr("dropped a caption: line 3");
+    other.wait_for_frames();
+    assert!(other.get_events("caption").is_empty());
+    asker.terminate();
+
+    // The ticket's rate limit may refuse the first attempts.
+    let is_muted = || {
+        let mut viewer = cluster.spawn_process("watch ada.ticket --ask Again");
+        let is_refused = || ["muted", "too-frequent"].iter().any(|state| viewer.get_stderr().contains(state));
+        wait_until(is_refused, || viewer.get_stderr());
+        viewer.send_signal(Signal::Terminate);
+        viewer.assert_exit(3);
+        viewer.get_stderr().contains("muted")
+    };
+    wait_until(is_muted, || publisher.get_stderr());
+    assert_eq!(publisher.get_events("question").len(), 1);
+}
+
+#[test]
+fn captions_of_a_file_leave_the_output_unchanged() {
+    let cluster = Cluster::start(1, 1);
+    cluster.write_file("captions.vtt", "\u{feff}WEBVTT\r\n\r\n00:00.000 --> 59:00.000\r\nGrüße\r\n");
+    let mut publisher = cluster.start_publisher("--input - --captions captions.vtt");
+    let viewer = cluster.start_viewer("ada", "--captions --output -");
+    // The pauses between these video frames make the caption's repeats travel in frames of their own.
+    let has_caption_and_frames = || {
+        publisher.write_stdin(&[3, 0, 0, 1, b'K']);
+        viewer.get_stdout().len() >= 15 && !viewer.get_events("caption").is_empty()
+    };
+    wait_until(has_caption_and_frames, || viewer.get_stderr());
+    publisher.assert_exit(0);
+    viewer.wait_for_state("broadcast-ended");
+    assert!(viewer.get_stdout().chunks(5).all(|frame| frame == [3, 0, 0, 1, b'K']));
+    assert_eq!(Vec::from_iter(viewer.get_events("caption").iter().map(|event| &event["text"])), ["Grüße"]);
+}
+
+#[test]
+fn unusable_flags_fail_before_any_traffic() {
+    let cluster = Cluster::create(1, 1);
+    cluster.write_file("subrip.srt", "1\n00:00:01,000 --> 00:00:02,000\nText\n");
+    cluster.write_file("empty.vtt", "WEBVTT\n");
+    for (flags, cause) in [
+        ("--captions subrip.srt", "line 2: expected WebVTT times"),
+        ("--captions empty.vtt", "has no cue"),
+        ("--captions missing.vtt", "missing.vtt"),
+        ("--moderation-input empty.vtt", "not a pipe"),
+        ("--start-time 18:00", "expected a time in UTC"),
+        (&format!("--title {}", "a".repeat(201)), "the limit is 200"),
+    ] {
+        cluster.assert_failure(&format!("publish {flags}"), 2, cause);
+    }
+}
