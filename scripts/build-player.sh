@@ -36,6 +36,6 @@ build_site() {
 }
 
 shared_paths=({connector,dom,driver,site,tunnels,video-track}.js)
-build_site viewer viewer player "${shared_paths[@]}" index.html style.css {audio-track,controls,main,page-state,playback,states,timeline,worker}.js
+build_site viewer viewer player "${shared_paths[@]}" index.html style.css viewer {audio-track,controls,main,page-state,playback,states,timeline,worker}.js
 build_site source source/module call "${shared_paths[@]}" rpc.js call media source
 build_site desk desk/module desk "${shared_paths[@]}" rpc.js storage.js call media desk

@@ -3,6 +3,7 @@
 /** @import { AudioTrack } from "./audio-track.js" */
 
 import { getElement, setText } from "./dom.js";
+import { getText } from "./viewer/texts.js";
 
 const VOLUME_STEP = 10;
 /** The volume after unmuting at a volume of 0. */
@@ -14,6 +15,8 @@ export class Controls {
   #quality = getElement("quality", HTMLSelectElement);
   /** The rendition that is called "High". It does not fall while the user has chosen one, so their label stays. */
   #highestRendition = 0;
+  /** @type {number[]} */
+  #renditions = [];
   #audio;
 
   /**
@@ -43,21 +46,30 @@ export class Controls {
     return this.#quality.value === "" ? undefined : Number(this.#quality.value);
   }
 
+  /** Follows a change of the language. */
+  updateTexts() {
+    this.setRenditions(this.#renditions);
+    updateFullScreenButton();
+  }
+
   /** @param {number[]} numbers The renditions that the publisher sends, lowest first. */
   setRenditions(numbers) {
+    this.#renditions = numbers;
     const selectedValue = this.#quality.value;
     // The user's choice stays in the menu while the publisher does not send it.
     const listed = [...new Set([...numbers, this.maxRendition ?? 0])].filter(Boolean).sort((a, b) => a - b);
     const highest = Math.max(...listed, this.maxRendition ? this.#highestRendition : 0);
     this.#highestRendition = highest;
     const getLabel = (/** @type {number} */ number) =>
-      number === highest ? "High" : number === 1 ? "Low" : `Medium${highest > 3 ? ` ${number - 1}` : ""}`;
+      number === highest || number === 1
+        ? getText(number === highest ? "quality.high" : "quality.low")
+        : getText("quality.medium") + (highest > 3 ? ` ${number - 1}` : "");
     const options = listed.map((number) => new Option(getLabel(number), String(number))).reverse();
     const hasChoice = options.length > 1 || Boolean(this.maxRendition);
     this.#quality.replaceChildren(
-      new Option("Automatic", ""),
+      new Option(getText("quality.automatic"), ""),
       ...(hasChoice ? options : []),
-      new Option("Audio only", "0"),
+      new Option(getText("quality.none"), "0"),
     );
     this.#quality.value = selectedValue;
   }
@@ -65,7 +77,7 @@ export class Controls {
   /** @param {boolean} isPlaying */
   updateSoundButtons(isPlaying) {
     getElement("unblock", HTMLButtonElement).hidden = !isPlaying || !this.#audio.isBlocked;
-    setText("mute", this.#isSilent ? "Unmute" : "Mute");
+    setText("mute", getText(this.#isSilent ? "unmute" : "mute"));
   }
 
   #toggleMute() {
@@ -98,6 +110,8 @@ export class Controls {
       this.#toggleMute();
     } else if (key === "f" && !event.repeat) {
       toggleFullScreen();
+    } else if (key === "c" && !event.repeat) {
+      getElement("caption-toggle", HTMLButtonElement).click();
     } else if ((key === "arrowup" || key === "arrowdown") && event.target !== this.#quality) {
       this.#volume.valueAsNumber += key === "arrowup" ? VOLUME_STEP : -VOLUME_STEP;
       this.#setMuted(this.#isMuted && key === "arrowdown");
@@ -134,5 +148,5 @@ function isFullScreen() {
 }
 
 function updateFullScreenButton() {
-  setText("full-screen", isFullScreen() ? "Exit full screen" : "Full screen");
+  setText("full-screen", getText(isFullScreen() ? "exit-full-screen" : "full-screen"));
 }

@@ -1,13 +1,18 @@
 // The page: starts the worker with the ticket in the URL's fragment, and shows what it reports.
 
-/** @import { Command, PageEvent, Statistics } from "./messages.js" */
+/** @import { Command, InfoEvent, PageEvent, Statistics } from "./messages.js" */
 
 import { Controls, exitFullScreen } from "./controls.js";
-import { decodeEscapes, getElement, setText } from "./dom.js";
+import { decodeEscapes, getElement, setShown, setText } from "./dom.js";
 import { PageState } from "./page-state.js";
 import { Playback } from "./playback.js";
 import { RETRY_INTERVAL_MS, isClockAhead, sleepWithJitter } from "./site.js";
-import { STATE_TEXTS, TICKET_STATES } from "./states.js";
+import { TICKET_STATES } from "./states.js";
+import { loadBranding } from "./viewer/branding.js";
+import { CaptionView } from "./viewer/caption-view.js";
+import { DENIED_STATES, EmbedReporter, IS_EMBEDDED } from "./viewer/embedding.js";
+import { QuestionView } from "./viewer/question-view.js";
+import { getText, translatePage } from "./viewer/texts.js";
 
 const PAGE_UPDATE_INTERVAL_MS = 250;
 /** @type {Record<string, string>} */
@@ -38,6 +43,13 @@ const controls = new Controls(playback.audio, (rendition) => {
   sendCommand({ type: "setMaxRendition", rendition });
   updatePage();
 });
+const captions = new CaptionView();
+const questions = new QuestionView((text) => sendCommand({ type: "ask", text }));
+const embedReporter = new EmbedReporter();
+/** @type {InfoEvent} */
+const EMPTY_INFO = { type: "info", title: "", acceptsQuestions: false };
+let info = EMPTY_INFO;
+let canRenew = false;
 /** @type {Worker | undefined} */
 let worker;
 let lastPageUpdate = 0;
@@ -57,6 +69,8 @@ function setState(name, isFinal) {
   }
   state.setViewerState(name, isFinal);
   if (isFinal) {
+    info = EMPTY_INFO;
+    captions.clear();
     playback.discardMedia();
     playback.video.clearPicture();
     exitFullScreen();
@@ -75,31 +89,57 @@ async function checkClock() {
   }
 }
 
+/** @param {number} startTime */
+function describeStartTime(startTime) {
+  const isToday = new Date(startTime).toDateString() === new Date().toDateString();
+  const date = isToday ? {} : /** @type {const} */ ({ weekday: "long", day: "numeric", month: "long" });
+  const format = /** @type {const} */ ({ ...date, hour: "numeric", minute: "2-digit", timeZoneName: "short" });
+  return getText("start-time", { time: new Date(startTime).toLocaleString(document.documentElement.lang, format) });
+}
+
+/**
+ * Shows what the publisher states besides its media.
+ * @param {string} name The shown state.
+ */
+function updateInfo(name) {
+  const isRunning = name !== "broadcast-ended" && !state.isFinal;
+  setText("title", info.title);
+  setText("shown-text", info.shownQuestion ?? "");
+  setShown("shown-question", isRunning && info.shownQuestion !== undefined);
+  questions.update(isRunning && info.acceptsQuestions);
+  embedReporter.reportState(name, state, info);
+}
+
 function updatePage() {
   lastPageUpdate = performance.now();
   const name = state.getShownName();
-  const [heading, explanation] = STATE_TEXTS[name] ?? [name, ""];
   const { isPlaying, tracks } = state;
   const videoFormat = unsupportedFormats.video || playback.video.unsupportedCodec;
   const audioFormat = unsupportedFormats.stream ? "" : unsupportedFormats.audio || playback.audio.unsupportedCodec;
   document.body.dataset.state = name;
-  setText("heading", heading);
-  setText("explanation", name === "unsupported-video" ? `Its format is ${videoFormat}. ${explanation}` : explanation);
+  setText("heading", (name === "waiting" && info.title) || getText(name) || name);
+  const sentences = [
+    name === "unsupported-video" && getText("video-format", { format: videoFormat }),
+    name === "waiting" && info.startTime && describeStartTime(info.startTime),
+    getText(`${name}.detail`),
+  ];
+  setText("explanation", sentences.filter(Boolean).join(" "));
   setText(
     "notice",
-    isPlaying && tracks.hasAudio && audioFormat
-      ? `This browser cannot play the sound. Its format is ${audioFormat}.`
-      : "",
+    isPlaying && tracks.hasAudio && audioFormat ? getText("audio-format", { format: audioFormat }) : "",
   );
+  setShown("renew", canRenew && DENIED_STATES.includes(name));
+  updateInfo(name);
   getElement("ticket-form", HTMLFormElement).hidden = !TICKET_STATES.includes(name);
   getElement("controls", HTMLElement).hidden = state.isFinal;
   getElement("details", HTMLElement).hidden = state.isFinal;
   controls.updateSoundButtons(isPlaying);
-  setText("carrier", statistics.relay && `${CARRIER_TEXTS[statistics.carrier]} to relay ${statistics.relay}`);
-  setText("size", playback.video.hasPicture ? `${canvas.width} × ${canvas.height}` : "None");
+  const { relay, carrier } = statistics;
+  setText("carrier", relay && getText("details.relay", { carrier: CARRIER_TEXTS[carrier] ?? carrier, relay }));
+  setText("size", playback.video.hasPicture ? `${canvas.width} × ${canvas.height}` : getText("details.no-picture"));
   const { receivedPictureCount, receivedAudioCount, missingFrameCount, decoderErrorCount } = statistics;
-  const receivedCount = receivedPictureCount + receivedAudioCount;
-  setText("frames", `${receivedCount} received, ${missingFrameCount} missing, ${decoderErrorCount} decoder errors`);
+  const received = receivedPictureCount + receivedAudioCount;
+  setText("frames", getText("details.counts", { received, missing: missingFrameCount, errors: decoderErrorCount }));
 }
 
 /** @param {PageEvent} event */
@@ -112,6 +152,14 @@ function handleEvent(event) {
       return playback.addFrame(event);
     case "state":
       return setState(event.name === "no-ticket" && location.hash ? "damaged-ticket" : event.name, event.isFinal);
+    case "info":
+      info = event;
+      state.isAnnounced = event.title !== "" || event.startTime !== undefined;
+      break;
+    case "caption":
+      return captions.addCaption(event);
+    case "question":
+      return questions.setState(event.state);
     case "renditions":
       return controls.setRenditions(event.numbers);
     case "unsupported":
@@ -140,6 +188,7 @@ function handleEvent(event) {
 
 function advancePlayback() {
   playback.advance();
+  captions.advance(playback.position);
   if (performance.now() >= lastPageUpdate + PAGE_UPDATE_INTERVAL_MS) {
     updatePage();
   }
@@ -191,4 +240,13 @@ addEventListener("hashchange", () => location.reload());
 addEventListener("pagehide", () => sendCommand({ type: "leave" }));
 // A page that returns from the back-forward cache has left the broadcast.
 addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
+document.documentElement.classList.toggle("embedded", IS_EMBEDDED);
+translatePage();
 startPlayer();
+// Playback does not wait for the settings.
+loadBranding().then((settings) => {
+  canRenew = settings.renewUrl !== "";
+  embedReporter.origins = settings.embedOrigins;
+  controls.updateTexts();
+  updatePage();
+});

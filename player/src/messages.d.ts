@@ -14,6 +14,17 @@ export type VideoEvent = {
   data: Bytes;
 };
 
+/** `startTime` is a Unix time in milliseconds. */
+export type InfoEvent = {
+  type: "info";
+  title: string;
+  startTime?: number;
+  acceptsQuestions: boolean;
+  shownQuestion?: string;
+};
+/** Without a `timestamp`, which is a presentation time in microseconds, it is shown at once. */
+export type CaptionEvent = { type: "caption"; text: string; timestamp?: number; durationMs: number };
+
 export type TunnelEvent =
   | { type: "open"; tunnel: number; url: string; certificateHashes: Bytes[] }
   | { type: "send"; tunnel: number; message: Bytes }
@@ -22,6 +33,9 @@ export type TunnelEvent =
 export type PageEvent =
   | AudioEvent
   | VideoEvent
+  | InfoEvent
+  | CaptionEvent
+  | { type: "question"; state: string }
   | { type: "state"; name: string; isFinal: boolean }
   | { type: "carrier"; name: string }
   | { type: "relay"; address: string }
@@ -34,6 +48,7 @@ export type Command =
   | { type: "start"; ticket: string }
   | { type: "setMaxRendition"; rendition: number | undefined }
   | { type: "requireKeyframe" }
+  | { type: "ask"; text: string }
   | { type: "leave" };
 
 export type PictureStatistics = {

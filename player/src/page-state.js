@@ -23,6 +23,10 @@ export class PageState {
   /** The formats that no browser decodes, by track. An entry goes when a playable frame arrives. */
   unsupportedFormats = { audio: "", video: "", stream: "" };
   tracks = { hasAudio: true, hasVideo: true };
+  /** Whether the publisher states a title or a start time. */
+  isAnnounced = false;
+  /** Whether the current broadcast has had frames. */
+  #hasStarted = false;
   #isVideoOff = false;
   /** When the user last turned the video on. */
   #videoOnTime = -Infinity;
@@ -49,6 +53,7 @@ export class PageState {
         this.#stalePictureTime = now;
       }
     }
+    this.#hasStarted = name === "playing" || (this.#hasStarted && name !== "broadcast-ended");
     [this.#name, this.#since, this.isFinal] = [name, now, isFinal];
   }
 
@@ -89,6 +94,9 @@ export class PageState {
     const { isVideoOnly, pictureAgeMs, pictureIntervalMs, video } = this.#playback;
     if (now < this.#reconnectionTime + RESUME_TIMEOUT_MS) {
       return "reconnecting";
+    }
+    if (this.isAnnounced && !this.#hasStarted) {
+      return "waiting";
     }
     // Without audio, no frame arrives while the video is off. The viewer is "connecting" if the publisher keeps sending.
     if (!this.tracks.hasAudio && this.#isVideoOff) {

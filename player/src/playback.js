@@ -62,6 +62,8 @@ export class Playback {
   #audioArrival = -Infinity;
   /** When the first audio since the last picture arrived. */
   #audioOnlySince = Infinity;
+  /** The presentation time that is playing, in ms. */
+  position = -Infinity;
 
   /**
    * @param {HTMLCanvasElement} canvas
@@ -126,6 +128,7 @@ export class Playback {
     const duePosition = this.#audioClock.timeline.getPosition(now);
     const audioPosition = this.audio.advance(duePosition, now) ?? duePosition;
     const videoPosition = this.#isSynchronized ? audioPosition : this.#videoClock.timeline.getPosition(now);
+    this.position = now <= this.#audioClock.arrival + MAX_VIDEO_LAG_MS ? audioPosition : videoPosition;
     this.video.advance(videoPosition + this.#videoShiftMs);
   }
 

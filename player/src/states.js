@@ -8,6 +8,7 @@ export const STATE_TEXTS = {
   loading: ["Loading", ""],
   "site-unavailable": ["This site does not answer", "The player’s files have not arrived. Still trying."],
   connecting: ["Connecting", "Waiting for the broadcast."],
+  waiting: ["Starting soon", "Playback starts by itself."],
   playing: ["Live", ""],
   "audio-only": ["Audio only", "Your connection is too slow for video. It returns when the connection improves."],
   "video-off": ["Audio only", "You have turned the video off in the quality menu."],

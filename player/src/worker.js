@@ -80,6 +80,10 @@ addEventListener("message", (/** @type {MessageEvent<Command>} */ { data: comman
     viewer?.setMaxRendition(maxRendition);
   } else if (command.type === "requireKeyframe") {
     viewer?.requireKeyframe();
+  } else if (command.type === "ask") {
+    const refusal = viewer ? viewer.askQuestion(command.text) : "closed";
+    postMessage(refusal ? [{ type: "question", state: refusal }] : []);
+    driver.runTurn();
   } else {
     viewer?.leave();
     driver.runTurn();

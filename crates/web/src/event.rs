@@ -1,5 +1,6 @@
 //! What the clients tell the scripts. `player/src/messages.d.ts` declares the same types.
 
+use blindrelay_client_core::audience::{BroadcastInfo, Caption};
 use blindrelay_client_core::tunnel::TunnelAction;
 use blindrelay_client_core::{RelayFault, ViewerEnd, ViewerState};
 use bytes::Bytes;
@@ -63,6 +64,21 @@ pub enum Event {
         codec: Option<String>,
         data: Bytes,
     },
+    Info {
+        title: String,
+        /// A Unix time in milliseconds.
+        start_time: Option<f64>,
+        accepts_questions: bool,
+        shown_question: Option<String>,
+    },
+    Caption {
+        text: String,
+        timestamp: Option<f64>,
+        duration_ms: f64,
+    },
+    Question {
+        state: &'static str,
+    },
     /// A frame that no browser can decode.
     Unsupported {
         track: &'static str,
@@ -80,6 +96,27 @@ impl From<TunnelAction> for Event {
             }
             TunnelAction::Send { tunnel, message } => Self::Send { tunnel: tunnel.0, message: message.into() },
             TunnelAction::Close { tunnel } => Self::Close { tunnel: tunnel.0 },
+        }
+    }
+}
+
+impl From<BroadcastInfo> for Event {
+    fn from(BroadcastInfo { title, start_time, accepts_questions, shown_question, .. }: BroadcastInfo) -> Self {
+        Self::Info {
+            title,
+            start_time: start_time.map(|time| time.0 as f64 * 1000.0),
+            accepts_questions,
+            shown_question,
+        }
+    }
+}
+
+impl From<Caption> for Event {
+    fn from(Caption { text, start_time_us, duration, .. }: Caption) -> Self {
+        Self::Caption {
+            text,
+            timestamp: start_time_us.map(|time| time as f64),
+            duration_ms: duration.as_millis() as f64,
         }
     }
 }

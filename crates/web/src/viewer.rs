@@ -1,5 +1,6 @@
 //! The viewer.
 
+use blindrelay_client_core::audience::AskError;
 use blindrelay_client_core::{TrustHolder, ViewerConfig, ViewerEvent, ViewerNode};
 use blindrelay_proto::{Entropy, Trust};
 use wasm_bindgen::prelude::*;
@@ -68,6 +69,17 @@ impl Viewer {
         self.converter.require_keyframe();
     }
 
+    /// Sends a question to the publisher, or returns the state that says why not.
+    #[wasm_bindgen(js_name = askQuestion)]
+    pub fn ask_question(&mut self, text: &str) -> Option<String> {
+        let state = match self.node.ask_question(self.driver.get_now(), text).err()? {
+            AskError::Text(_) => "invalid",
+            AskError::Closed => "closed",
+            _ => "too-frequent",
+        };
+        Some(state.to_owned())
+    }
+
     /// Ends the session, which frees one of the ticket's devices.
     pub fn leave(&mut self) {
         self.node.leave(self.driver.get_now());
@@ -103,6 +115,9 @@ impl Viewer {
                     Some(Event::Gap { frame_count: frame_count as f64 })
                 }
                 ViewerEvent::RelayChanged { address } => Some(Event::Relay { address: address.to_string() }),
+                ViewerEvent::Info(info) => Some(info.into()),
+                ViewerEvent::Caption(caption) => Some(caption.into()),
+                ViewerEvent::Question(state) => Some(Event::Question { state: state.into() }),
                 _ => None,
             };
             if event.is_some() {
