@@ -6,7 +6,7 @@ mod inputs;
 
 use conversations::mutator::{self, Mutator};
 use conversations::{cluster, link, signals};
-use inputs::{binary, bundle_chain, codec_strings, gateway, manifests, mpegts, quic, text};
+use inputs::{binary, bundle_chain, codec_strings, gateway, manifests, mpegts, quic, text, timed_text};
 
 /// How a target interprets its input.
 enum Kind {
@@ -39,6 +39,8 @@ const TARGETS: &[(&str, Kind)] = &[
     ("quic_frames", Kind::Parser(quic::send_packets, quic::create_packets)),
     ("mpegts", Kind::Parser(mpegts::parse_stream, mpegts::create_streams)),
     ("codec_strings", Kind::Parser(codec_strings::parse_frame, codec_strings::create_frames)),
+    ("web_vtt", Kind::Parser(timed_text::parse_web_vtt, timed_text::create_web_vtt_files)),
+    ("frame_extensions", Kind::Parser(timed_text::parse_extensions, timed_text::create_extensions)),
     ("scenario", Kind::Parser(text::parse_scenario, text::read_scenarios)),
 ];
 

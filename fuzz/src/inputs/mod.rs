@@ -8,3 +8,4 @@ pub mod manifests;
 pub mod mpegts;
 pub mod quic;
 pub mod text;
+pub mod timed_text;
