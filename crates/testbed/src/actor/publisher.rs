@@ -24,6 +24,7 @@ pub struct Publisher {
     /// A pause begins only after the publisher has been live.
     has_started: bool,
     recorded_uplink_length: u64,
+    question_count: u64,
 }
 
 impl Publisher {
@@ -34,7 +35,16 @@ impl Publisher {
         let config = PublisherConfig { signer, trust, audit: Some(recorder.create_log()) };
         let create_publisher =
             if context.plan.has_standby(stream) { PublisherNode::new_standby } else { PublisherNode::new };
-        let create_node = |now| create_publisher(config, now, entropy);
+        let create_node = |now| {
+            let mut node = create_publisher(config, now, entropy);
+            if context.plan.get_question_time(stream).is_some() {
+                let mut info = node.info().clone();
+                info.accepts_questions = true;
+                node.set_info(info).expect("the info has no text");
+                node.enable_audience_summary();
+            }
+            node
+        };
         Self {
             host: EmulatedHost::new(context, member, instance.into(), now, create_node),
             source: shared.create_source(
@@ -49,6 +59,7 @@ impl Publisher {
             incarnation: None,
             has_started: false,
             recorded_uplink_length: 0,
+            question_count: 0,
         }
     }
 
@@ -91,6 +102,7 @@ impl Client for Publisher {
         while let Some(event) = node.poll_event() {
             match event {
                 PublisherEvent::KeyframeRequested => self.source.request_keyframe(),
+                PublisherEvent::QuestionArrived => self.question_count += u64::from(node.take_question().is_some()),
                 PublisherEvent::State(PublisherState::Ended(reason)) => {
                     shared
                         .recorder
@@ -120,8 +132,14 @@ impl Client for Publisher {
         self.host.node_mut().handle_job_result(local_now, result);
     }
 
-    fn finish(self: Box<Self>, shared: &mut Shared, _now: Now, _exit: Exit) {
-        shared.add_counters("publisher", &self.host.node().counters());
+    fn finish(self: Box<Self>, shared: &mut Shared, now: Now, _exit: Exit) {
+        let mut counters = self.host.node().counters();
+        if let Some(summary) = self.host.node().get_status(self.host.get_local_now(now)).audience_summary {
+            counters.add("question", self.question_count);
+            counters.add("summary_viewer", summary.viewer_count);
+            counters.add("summary_stalled", summary.stalled_count);
+        }
+        shared.add_counters("publisher", &counters);
         shared.add_counters("publisher", &self.input.counters);
     }
 }

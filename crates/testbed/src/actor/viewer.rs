@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use blindrelay_client::node::audience::{MAX_TEXT_CHARACTERS, QuestionState};
 use blindrelay_client::node::driver::Shutdown;
 use blindrelay_client::node::{RelayFault, TrustHolder, ViewerConfig, ViewerEnd, ViewerEvent, ViewerNode, ViewerState};
 use blindrelay_proto::time::find_earliest;
@@ -51,6 +52,9 @@ pub struct Viewer {
     state: ViewerState,
     /// The secrets of all its instances.
     keys: ViewerKeys,
+    /// When it asks, unless it has. It waits until it knows that questions are accepted.
+    question_time: Option<Instant>,
+    question_state: Option<QuestionState>,
 }
 
 impl Viewer {
@@ -70,7 +74,12 @@ impl Viewer {
         sink.recorder.set_earlier_position(position);
         node.receiver_mut().set_key_log(keys.create_log());
         let phase = Phase::Watching(plan.departure.map(|(time, departure)| (context.origin + time, departure)));
-        Self { host, sink, index, phase, state: ViewerState::Connecting, keys }
+        let question_time = context.plan.get_question_time(stream).map(|time| context.origin + time);
+        Self { host, sink, index, phase, state: ViewerState::Connecting, keys, question_time, question_state: None }
+    }
+
+    fn get_question_time(&self) -> Option<Instant> {
+        self.question_time.filter(|_| self.host.node().info().accepts_questions)
     }
 
     /// Only a viewer that is playing departs.
@@ -107,6 +116,11 @@ impl Client for Viewer {
         if let Phase::Leaving(shutdown) = &mut self.phase {
             shutdown.advance(self.host.node_mut(), local_now);
         }
+        if self.get_question_time().is_some_and(|time| time <= now.instant) {
+            self.question_time = None;
+            // This fails only for a viewer that has ended.
+            let _ = self.host.node_mut().ask_question(local_now, &"?".repeat(MAX_TEXT_CHARACTERS));
+        }
         self.host.advance_node(now, outbox);
         self.sink.recorder.record_arrivals(time);
         while let Some(event) = self.host.node_mut().poll_event() {
@@ -115,6 +129,7 @@ impl Client for Viewer {
                 ViewerEvent::Failover { reason } => self.sink.recorder.record_failover(reason),
                 ViewerEvent::RelayChanged { address } => self.sink.record_relay(shared, time, address),
                 ViewerEvent::State(state) => self.state = state,
+                ViewerEvent::Question(state) => self.question_state = Some(state),
                 ViewerEvent::Gap { .. } | ViewerEvent::VideoGap { .. } => self.sink.recorder.record_gap_event(),
                 _ => {}
             }
@@ -131,7 +146,7 @@ impl Client for Viewer {
             Phase::Leaving(shutdown) => Some(self.host.get_true_instant(shutdown.get_deadline())),
             _ => self.get_departure().map(|(time, _)| time),
         };
-        find_earliest([self.host.poll_node_timeout(), own_timeout])
+        find_earliest([self.host.poll_node_timeout(), own_timeout, self.get_question_time()])
     }
 
     fn add_progress(&self, progress: &mut Progress) {
@@ -154,6 +169,12 @@ impl Client for Viewer {
                 counters.increment("waiting_for_relay")
             }
             _ => {}
+        }
+        match self.question_state {
+            Some(QuestionState::Queued) => counters.increment("question_queued"),
+            Some(QuestionState::Received) => counters.increment("question_received"),
+            Some(_) => counters.increment("question_unsent"),
+            None => {}
         }
         shared.add_counters("viewer", &counters);
         self.sink.recorder.record_competing_flows(&mut shared.recorder, self.host.get_competing_stats());

@@ -151,6 +151,12 @@ impl Plan {
         self.scenario.broadcasts[usize::from(self.streams[stream as usize].broadcast)].standby
     }
 
+    /// Returns when the viewers of `stream` send their questions, if they do.
+    pub fn get_question_time(&self, stream: u32) -> Option<Duration> {
+        let broadcast = &self.scenario.broadcasts[usize::from(self.streams[stream as usize].broadcast)];
+        broadcast.questions_at_s.map(Duration::from_secs_f64)
+    }
+
     /// Returns the index of the largest stream of the broadcast `name`.
     pub fn find_largest_stream(&self, name: &str) -> Option<u32> {
         let is_named = |stream: &StreamPlan| self.scenario.broadcasts[usize::from(stream.broadcast)].name == name;

@@ -268,6 +268,8 @@ pub struct Broadcast {
     /// Whether each stream has a second publisher, and both run in standby mode. Events hit only the first.
     #[serde(default)]
     pub standby: bool,
+    /// When every viewer sends a question. The publisher then accepts questions, and asks for the audience's totals.
+    pub questions_at_s: Option<f64>,
 }
 
 /// The `[calls]` table.

@@ -148,6 +148,7 @@ fn validate_broadcast(scenario: &Scenario, index: usize, broadcast: &Broadcast) 
         return Err("an earlier broadcast has the same name".to_owned());
     }
     check_reference("media", &broadcast.media, "media", &scenario.media)?;
+    check_range("questions_at_s", broadcast.questions_at_s.unwrap_or(0.0), 0.0, MAX_DURATION_S)?;
     check_range("stream_count", broadcast.stream_count, 1.0, MAX_STREAM_COUNT)?;
     check_range("zipf_exponent", broadcast.zipf_exponent, 0.0, 10.0)?;
     check_range("ramp_s", broadcast.ramp_s, 0.0, scenario.duration_s)?;
