@@ -13,7 +13,6 @@ is slow, such as a browser, does not offer it.
 | --- | --- |
 | 0; 1 to 3 | AES-128-GCM-SIV; reserved for ciphers |
 | 4 | Keyframe requests |
-| 5, 6 | Unused; reserved for questions |
 
 Against a binary of 0.3.0, in both directions, only viewers reported the version refusal; calls use the same code. Publishers and
 administrators said that no node answered. The endpoint now logs a warning with both versions, which covers every role of this release.
@@ -42,21 +41,6 @@ The publisher keeps its rule for admissions: no request to the encoder until the
 bitrate much. Viewers and relays apply the same age, so a stream with a keyframe every 2 s causes next to no requests. A shorter
 wait needs only a lower `MAX_KEYFRAME_AGE`; that trade against bitrate is not measured. A rendition can be appended to the message later.
 
-## Reserved layouts
+## Timed text and questions
 
-None of these is implemented. Tests show that today's parsers skip them. Message tags 64 to 69 are reserved.
-
-**Frame extensions.** After its payload, a frame's plaintext has two varints that calls use, 0 in a broadcast. Receivers ignore the rest.
-It becomes `(type: u8, value: bytes)*`, ended by type 0, which is the padding.
-
-**Timed text** is extension 1: `cue ID: varint, start_us: varint, duration_ms: varint, language: bytes, text: bytes`, with a WebVTT cue's
-text of up to 1,024 bytes. It travels in the next audio frame, or in an empty data frame if there is no audio, and is repeated each second
-while it is shown. A fourth track was rejected: relays would see the cues' times, and each would have to know it before any publisher sent it.
-
-**Questions** need bit 6. They are sealed end to end, and routed like Request and Reply on the background flow.
-
-| Tag | Message | Fields |
-| --- | --- | --- |
-| 64 | Question | route, question ID `[16]`, sealed: at most 2,048 bytes |
-| 65 | QuestionState | route, question ID, sealed: 0 queued, 1 received, 2 too frequent, 3 muted, 4 closed |
-| 66 | QuestionCredit | limit: u64, as in JoinCredit. With it the studio pulls at its own rate |
+This version first reserved a feature bit and three messages for questions. They were not needed; [audience](audience.md) has what was built.

@@ -1,4 +1,5 @@
 mod input_command;
+mod srt;
 
 use std::net::{Ipv4Addr, UdpSocket};
 use std::time::Duration;
