@@ -56,9 +56,10 @@ test("a caption is shown from its presentation time, or at once if that is of an
   Object.entries({ next: 51_000, begun: 48_500, ended: 40_000, untimed: undefined, restarted: 900_000 }).forEach(
     ([text, startMs]) => addCaption(text, startMs),
   );
+  assert.deepEqual(track.listTexts(0, -Infinity), ["untimed"]);
   const listTexts = (/** @type {number} */ now) => track.listTexts(now, 50_000 + now);
   assert.deepEqual([0, 999, 1000, 2000, 3000].map(listTexts), [
-    ["begun", "untimed", "restarted"],
+    ["untimed", "begun", "restarted"],
     ["untimed", "restarted"],
     ["untimed", "restarted", "next"],
     ["next"],

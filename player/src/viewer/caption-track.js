@@ -24,12 +24,12 @@ export class CaptionTrack {
   /**
    * Returns the texts to show, oldest first.
    * @param {number} now
-   * @param {number} position The presentation time that is playing, which is not finite before the first frame.
+   * @param {number} position The presentation time that is playing, which is -Infinity before the first frame.
    */
   listTexts(now, position) {
     this.#waiting = this.#waiting.filter(({ text, timestamp, durationMs, arrival }) => {
-      const delayMs = timestamp === undefined || !Number.isFinite(position) ? 0 : position - timestamp / 1000;
-      if (delayMs < 0 && now < arrival + MAX_WAIT_MS && delayMs > -MAX_WAIT_MS) {
+      const delayMs = timestamp === undefined ? 0 : position - timestamp / 1000;
+      if (delayMs < 0 && now < arrival + MAX_WAIT_MS && (delayMs > -MAX_WAIT_MS || position === -Infinity)) {
         return true;
       }
       this.#shown.push({ text, end: now + durationMs - Math.max(delayMs, 0) });

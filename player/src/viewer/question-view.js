@@ -53,6 +53,7 @@ export class QuestionView {
     const isShown = this.#isOpen && (canAsk || this.#input.value !== "");
     this.#toggle.hidden = !canAsk && !isShown;
     this.#toggle.ariaExpanded = String(isShown);
+    this.#input.placeholder = getText("question-label");
     setShown("question-form", isShown);
     setText("question-state", getText(`question.${this.#state}`));
   }
