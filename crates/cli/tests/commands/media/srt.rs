@@ -26,23 +26,22 @@ fn srt_recipe_refuses_a_wrong_passphrase_and_outlasts_a_reconnection() {
         ))
     };
     // Like OBS, an encoder connects again after each failure.
-    let run_encoder_until = |passphrase: &str, is_done: &dyn Fn(&str) -> bool| {
+    let run_encoder_until = |passphrase: &str, is_done: &dyn Fn() -> bool| {
         let mut encoder = spawn_encoder(passphrase);
         let poll_encoder = || {
-            let stderr = encoder.get_stderr();
-            if stderr.contains("srt://") {
+            if encoder.get_stderr().contains("srt://") {
                 encoder = spawn_encoder(passphrase);
             }
-            is_done(&stderr)
+            is_done()
         };
         wait_until(poll_encoder, || publisher.get_stderr());
     };
-    run_encoder_until("another-passphrase", &|stderr| stderr.contains("BADSECRET"));
+    run_encoder_until("another-passphrase", &|| publisher.get_stderr().contains("BADSECRET"));
     assert_eq!(publisher.get_progress("input_byte_count"), 0);
     for _ in 0..2 {
         let log_count = publisher.get_events("input_command_log").len();
         let expected_length = viewer.get_stdout().len() + 100_000;
-        run_encoder_until(PASSPHRASE, &|_| viewer.get_stdout().len() > expected_length);
+        run_encoder_until(PASSPHRASE, &|| viewer.get_stdout().len() > expected_length);
         wait_until(|| publisher.get_events("input_command_log").len() > log_count, || publisher.get_stderr());
     }
     assert!(!viewer.get_stderr().contains("broadcast-ended") && !publisher.get_stderr().contains(PASSPHRASE));
