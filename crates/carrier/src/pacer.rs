@@ -26,6 +26,10 @@ impl HandshakePacer {
         self.interval = Duration::from_secs_f64(1.0 / rate);
     }
 
+    pub fn interval(&self) -> Duration {
+        self.interval
+    }
+
     /// Returns when the next handshake may start.
     pub fn next_time(&self) -> Instant {
         self.next_time

@@ -90,3 +90,30 @@ fn flood_from_one_address_is_dropped_before_decryption_while_others_connect_and_
     }
     assert_eq!((network.client_datagrams.len(), network.server_datagrams.len()), (5 * BATCH_SIZE, 6));
 }
+
+#[test]
+fn forged_handshakes_at_a_busy_server_delay_a_lossy_client_by_about_a_round_trip() {
+    let connect_during_flood = |seed| {
+        let mut network = Network::<Client>::new(seed, 20);
+        network.server.set_handshake_rate(50.0);
+        let send_flood = |network: &mut Network, packet_count| {
+            for _ in 0..packet_count {
+                let [id, host] = [(); 2].map(|()| network.entropy.generate_array::<8>());
+                let packet = [&[0xc0, 0, 0, 0, 1, 8][..], &id, &[0, 0, 0x44, 0x9e], &[0; 1182]].concat();
+                network.inject_packet(([203, 0, 113, host[0]], 1).into(), &packet);
+            }
+        };
+        // Only the packets with valid reserved bits get as far as the queue.
+        send_flood(&mut network, 1200);
+        let start = network.now;
+        while network.client.state() == ClientState::Connecting {
+            send_flood(&mut network, 5);
+            network.run_for(Duration::from_millis(10));
+        }
+        if network.client.state() == ClientState::Open { network.now - start } else { Duration::MAX }
+    };
+    let mut durations: Vec<_> = (0..200).map(connect_during_flood).collect();
+    durations.sort();
+    let (median, slow) = (durations[100], durations[189]);
+    assert!(median < Duration::from_millis(800) && slow < Duration::from_secs(2), "p50 {median:?}, p95 {slow:?}");
+}

@@ -19,6 +19,8 @@ use crate::pacer::HandshakePacer;
 
 /// The most handshakes in progress whose source address is unproven. Further clients must first answer a QUIC retry.
 const MAX_UNVALIDATED_COUNT: usize = 256;
+/// So must those that would wait for longer than this, or forged requests would delay the clients that have answered one.
+const MAX_UNVALIDATED_DELAY: Duration = Duration::from_millis(100);
 /// The most clients in each queue.
 const MAX_QUEUED_COUNT: usize = 1024;
 /// Chromium gives up after 4 s without a reply, so a later one would be wasted.
@@ -84,7 +86,9 @@ impl Acceptor {
     ) -> Option<Transmit> {
         let phase = if incoming.remote_address_validated() {
             Phase::admit_client(now, incoming.remote_address(), &self.table)
-        } else if Arc::strong_count(&self.unvalidated_slot) <= MAX_UNVALIDATED_COUNT {
+        } else if Arc::strong_count(&self.unvalidated_slot) <= MAX_UNVALIDATED_COUNT
+            && self.pacer.interval() * self.queues[0].len() as u32 <= MAX_UNVALIDATED_DELAY
+        {
             Some(Phase::Unvalidated { _slot: self.unvalidated_slot.clone() })
         } else {
             self.table.count_event("quic_retry_sent");

@@ -223,7 +223,10 @@ impl Server {
                 return None;
             }
             DatagramEvent::NewConnection(incoming) => {
-                self.acceptor.handle_incoming(now, incoming, &mut self.endpoint, &mut buffer)?
+                let reply = self.acceptor.handle_incoming(now, incoming, &mut self.endpoint, &mut buffer)?;
+                // Like the handshake's other packets, it is sent twice. Both copies are far shorter than the request.
+                outbox.push(reply.destination, &buffer[..reply.size]);
+                reply
             }
             DatagramEvent::Response(transmit) => transmit,
         };

@@ -1,6 +1,6 @@
 //! The keys of 1-RTT packets, from the traffic secrets of TLS_AES_128_GCM_SHA256 (RFC 9001, sections 5.1 and 6.1).
 
-use blindrelay_crypto::{NONCE_LENGTH, Nonce, QuicHeaderKey, QuicPacketKey, Tag, expand_hkdf_sha256};
+use blindrelay_crypto::{Nonce, QuicHeaderKey, QuicPacketKey, Tag, expand_hkdf_sha256};
 use zeroize::Zeroizing;
 
 /// One direction's secret in one generation.
@@ -41,12 +41,15 @@ pub struct PacketKey {
 }
 
 impl PacketKey {
+    #[inline]
     fn compute_nonce(&self, number: u64) -> Nonce {
-        let (mut nonce, number) = (*self.iv, number.to_be_bytes());
-        nonce[NONCE_LENGTH - number.len()..].iter_mut().zip(number).for_each(|(byte, mask)| *byte ^= mask);
+        let mut nonce = *self.iv;
+        let suffix = nonce.last_chunk_mut().expect("a nonce is longer than a packet number");
+        *suffix = (u64::from_be_bytes(*suffix) ^ number).to_be_bytes();
         nonce
     }
 
+    #[inline]
     pub fn seal_payload(&self, number: u64, header: &[u8], payload: &mut [u8]) -> Tag {
         self.key.seal_in_place(self.compute_nonce(number), header, payload)
     }
