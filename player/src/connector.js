@@ -10,6 +10,8 @@ const PENALTY_DURATION_MS = 300_000;
 const FREE_PENALTY_COUNT = 2;
 /** The same for a host that has not failed, since a failover may have to pass several dead ones. */
 const NEW_HOST_PENALTY_COUNT = 6;
+/** From this count on, such a host also needs a sign that the device has a network. */
+const OFFLINE_PENALTY_COUNT = 4;
 /** From this count on, the browser's delay exceeds `URGENT_INTERVAL_MS`, and handshakes do not overlap. */
 const MAX_PENALTY_COUNT = 9;
 /** Chromium doubles its timeout with each lost packet, so a page without a connection starts another handshake after this long. */
@@ -77,16 +79,19 @@ async function probeGateway(url) {
  */
 
 export class Connector {
-  /** @type {Set<ConnectRequest>} */
-  #requests = new Set();
+  /**
+   * With the time at which each was made.
+   * @type {Map<ConnectRequest, number>}
+   */
+  #requests = new Map();
   /**
    * A handshake outlives its request: the browser may delay it for longer, and counts abandoning it as a failure.
    * @type {Set<Handshake>}
    */
   #handshakes = new Set();
   /**
-   * The time of the last failure, by URL. A success removes the entry.
-   * @type {Map<string, number>}
+   * The time of the last failure and the number of failed handshakes, by URL. A success removes the entry.
+   * @type {Map<string, { time: number, count: number }>}
    */
   #urlFailures = new Map();
   /** @type {Map<string, number>} */
@@ -118,7 +123,7 @@ export class Connector {
 
   /** @param {ConnectRequest} request */
   addRequest(request) {
-    this.#requests.add(request);
+    this.#requests.set(request, performance.now());
     queueMicrotask(() => this.advance());
   }
 
@@ -137,14 +142,14 @@ export class Connector {
    * @param {string} url
    */
   recordLostSession(url) {
-    this.#urlFailures.set(url, performance.now());
+    this.#urlFailures.set(url, { time: performance.now(), count: this.#urlFailures.get(url)?.count ?? 0 });
   }
 
   recordFrame() {
     this.#lastFrameTime = performance.now();
   }
 
-  /** Starts the handshakes that are due, least recently failed first. Must be called every few tens of milliseconds. */
+  /** Starts the handshakes that are due, the most promising first. Must be called every few tens of milliseconds. */
   advance() {
     const now = performance.now();
     this.#penaltyTimes = this.#penaltyTimes.filter((time) => now < time + PENALTY_DURATION_MS);
@@ -158,10 +163,13 @@ export class Connector {
         this.#handshakes.delete(handshake);
       }
     }
-    const getFailureTime = (/** @type {ConnectRequest} */ { url }) => this.#urlFailures.get(url) ?? -1;
-    for (const request of [...this.#requests].sort((a, b) => getFailureTime(a) - getFailureTime(b))) {
+    for (const [request, requestTime] of [...this.#requests].sort(([a], [b]) => this.#compareUrls(a.url, b.url))) {
       try {
-        if (this.#listHandshakes(request.url).length > 0 ? this.#isRaceDue(now) : this.#takePermit(request.url, now)) {
+        if (
+          this.#listHandshakes(request.url).length > 0
+            ? this.#isRaceDue(now)
+            : this.#takePermit(request.url, requestTime, now)
+        ) {
           this.#startHandshake(request, now);
         }
       } catch {
@@ -169,6 +177,20 @@ export class Connector {
         this.#completeRequest(request.url, undefined);
       }
     }
+  }
+
+  /**
+   * Orders by failed handshakes, then a gateway that has worked before one that never has, and then by the last failure.
+   * @param {string} first
+   * @param {string} second
+   */
+  #compareUrls(first, second) {
+    const [a, b] = [this.#urlFailures.get(first), this.#urlFailures.get(second)];
+    if (!a || !b) {
+      return Number(Boolean(a)) - Number(Boolean(b));
+    }
+    const connectionOrder = Number(this.#connectedUrls.has(second)) - Number(this.#connectedUrls.has(first));
+    return a.count - b.count || connectionOrder || a.time - b.time;
   }
 
   /** @param {string} url */
@@ -187,18 +209,23 @@ export class Connector {
 
   /**
    * @param {string} url
+   * @param {number} requestTime
    * @param {number} now
    */
-  #takePermit(url, now) {
+  #takePermit(url, requestTime, now) {
+    const { webtransport, websocket } = this.#lastMessageTimes;
+    // A message from before the request may be the last before an outage.
+    const hasNetwork = () =>
+      (webtransport >= requestTime && now < webtransport + SILENCE_TIMEOUT_MS) || this.#checkSite(now);
+    const pendingCount = this.#penaltyTimes.length + this.#handshakes.size;
     const freeCount = this.#hasHostFailed(url, now) ? FREE_PENALTY_COUNT : NEW_HOST_PENALTY_COUNT;
-    if (this.#penaltyTimes.length + this.#handshakes.size < freeCount) {
+    if (pendingCount < freeCount && (pendingCount < OFFLINE_PENALTY_COUNT || hasNetwork())) {
       return true;
     }
     if (this.#penaltyTimes.length >= MAX_PENALTY_COUNT && this.#handshakes.size > 0) {
       return false;
     }
     const elapsedMs = now - this.#lastStartTime;
-    const { webtransport, websocket } = this.#lastMessageTimes;
     const hasWebTransport = now < webtransport + SILENCE_TIMEOUT_MS;
     const stallMs = now - this.#lastFrameTime;
     const isStalled =
@@ -212,7 +239,7 @@ export class Connector {
     if (!hasWebTransport && !isStalled && now < websocket + SILENCE_TIMEOUT_MS) {
       return elapsedMs >= PROBE_INTERVAL_MS;
     }
-    if (now < this.#lastUrgentStartTime + URGENT_INTERVAL_MS || !(hasWebTransport || this.#checkSite(now))) {
+    if (now < this.#lastUrgentStartTime + URGENT_INTERVAL_MS || !hasNetwork()) {
       return false;
     }
     this.#lastUrgentStartTime = now;
@@ -307,7 +334,7 @@ export class Connector {
     this.#handshakes.delete(handshake);
     if (!handshake.isRedundant && this.#listHandshakes(url).length === 0) {
       this.#hostFailures.set(new URL(url).hostname, now);
-      this.#urlFailures.set(url, now);
+      this.#urlFailures.set(url, { time: now, count: (this.#urlFailures.get(url)?.count ?? 0) + 1 });
       this.#completeRequest(url, undefined);
     }
   }
@@ -318,7 +345,7 @@ export class Connector {
    * @param {WebTransport | undefined} transport
    */
   #completeRequest(url, transport) {
-    const request = [...this.#requests].find((request) => request.url === url);
+    const request = [...this.#requests.keys()].find((request) => request.url === url);
     if (request) {
       this.#requests.delete(request);
       request.handleResult(transport);

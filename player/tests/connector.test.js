@@ -75,6 +75,30 @@ test("a page connects within 3 s of a network outage in a cluster of 30 hosts", 
   }
 });
 
+test("five network outages in a cluster of 30 hosts delay a handshake by less than 200 ms", async (context) => {
+  let [now, failureCount, hostIndex] = [0, 0, 0];
+  context.mock.method(performance, "now", () => now);
+  const isOffline = () => now % 20_000 >= 10_000;
+  class FakeWebTransport {
+    ready = isOffline() ? Promise.reject(new Error(`failure ${++failureCount}`)) : Promise.resolve();
+    closed = new Promise(() => {});
+  }
+  Object.assign(globalThis, { WebTransport: FakeWebTransport });
+  const connector = new Connector(async () => !isOffline());
+  for (; now < 100_000; now += 50) {
+    if (!isOffline()) {
+      connector.recordMessage("webtransport");
+      connector.recordFrame();
+    } else if (now % 500 === 250) {
+      const url = `https://gateway-${hostIndex++ % 30}.invalid/`;
+      connector.addRequest({ url, certificateHashes: [], handleResult() {} });
+    }
+    connector.advance();
+    await setImmediate();
+  }
+  assert.ok(getThrottleMs(failureCount) < 200, `${failureCount} failed handshakes`);
+});
+
 test("dead gateways beside a working one do not delay a later failover", async (context) => {
   const { throttleMs } = await simulateOutage(context, { outageMs: 290_000, hasTunnel: true });
   assert.ok(throttleMs < 500, `${throttleMs} ms`);
@@ -239,7 +263,7 @@ test("expected failure: a waiting page connects within 3 s to a gateway that had
   assert.ok(resumeMs > 3000, "the bug no longer shows");
 });
 
-test("expected failure: a failover tries a gateway that has worked before one that never has", async (context) => {
+test("a failover tries a gateway that has worked before one that never has", async (context) => {
   let now = 0;
   context.mock.method(performance, "now", () => now);
   const [deadUrl, restartedUrl] = ["https://gateway.invalid:1/", "https://gateway.invalid:2/"];
@@ -261,7 +285,7 @@ test("expected failure: a failover tries a gateway that has worked before one th
     await setImmediate();
   }
   connector.advance();
-  assert.deepEqual(attemptedUrls, [deadUrl, restartedUrl, restartedUrl, deadUrl], "the bug no longer shows");
+  assert.deepEqual(attemptedUrls, [deadUrl, restartedUrl, restartedUrl, restartedUrl]);
 });
 
 test("expected failure: a page connects within 3 s of a long outage of only its gateways", async (context) => {
