@@ -74,6 +74,7 @@ pub fn get_role_name(role: Role) -> &'static str {
         Role::Monitor => "monitor",
         Role::Distributor => "distributor",
         Role::Membership(_) => "membership",
+        Role::Enrollment { .. } => "enrollment",
     }
 }
 

@@ -118,7 +118,8 @@ Examples:
     /// Run a relay; SIGTERM moves its viewers and calls to other relays, then exits
     #[command(after_help = "Examples:
   blindrelay relay
-  blindrelay relay --threads 4 --listen 10.0.0.5:7400 --metrics 127.0.0.1:9400 --json")]
+  blindrelay relay --threads 4 --listen 10.0.0.5:7400 --metrics 127.0.0.1:9400 --json
+  blindrelay relay --enroll enrollment.key --advertise relay-7.example.net:7400 --acme relay-7.example.net")]
     Relay(daemon::relay::RelayOptions),
     /// Run a roster node, which stores removals
     #[command(after_help = "Examples:

@@ -23,6 +23,11 @@ pub enum Role {
     Distributor,
     /// Issues tickets and removes subscribers, on this channel.
     Membership(StreamId),
+    /// Adds relays that serve only viewers.
+    Enrollment {
+        /// How many of them may run at once.
+        max_relay_count: u16,
+    },
 }
 
 /// The organization's statement that `identity` has `role` until `expiry`.

@@ -5,8 +5,9 @@ use std::sync::{Arc, RwLock};
 use crate::codec::decode;
 use crate::credential::{Credential, Delegable, Delegated, TrustError};
 use crate::distribution::MAX_DISTRIBUTOR_COUNT;
+use crate::enrollment::{EnrolledRelays, Enrollment};
 use crate::identity::VerifyingKey;
-use crate::manifest::{DistributorEntry, Manifest, ManifestHash, ManifestId};
+use crate::manifest::{DistributorEntry, Manifest, ManifestHash, ManifestId, RelayEntry};
 use crate::manifest_set::ManifestSet;
 use crate::signed::Signed;
 use crate::time::UnixTime;
@@ -22,6 +23,7 @@ const CREDENTIAL_CACHE_CAPACITY: usize = 16;
 pub struct Trust {
     organization: VerifyingKey,
     manifests: Option<Arc<ManifestSet>>,
+    enrolled_relays: EnrolledRelays,
     /// Credentials whose signature has been verified, oldest first.
     verified_credentials: Arc<RwLock<Vec<Signed<Credential>>>>,
 }
@@ -29,7 +31,12 @@ pub struct Trust {
 impl Trust {
     /// Trusts `organization`, with no manifest yet.
     pub fn new(organization: VerifyingKey) -> Self {
-        Self { organization, manifests: None, verified_credentials: Arc::default() }
+        Self {
+            organization,
+            manifests: None,
+            enrolled_relays: EnrolledRelays::default(),
+            verified_credentials: Arc::default(),
+        }
     }
 
     /// Trusts `organization`, starting from `manifest`.
@@ -166,8 +173,42 @@ impl Trust {
         let has_changed = merged.id != self.manifest_id();
         if has_changed {
             self.manifests = Some(Arc::new(merged));
+            if !self.enrolled_relays.records().is_empty() {
+                self.set_enrolled_relays(self.enrolled_relays.records().to_vec(), UnixTime(0));
+            }
         }
         has_changed
+    }
+
+    /// Returns the enrolled relays that this party has been told about. They are neither stored nor merged.
+    pub fn enrolled_relays(&self) -> &EnrolledRelays {
+        &self.enrolled_relays
+    }
+
+    /// Replaces the enrolled relays with the valid ones of `records`, of which the earlier win. Returns whether they changed.
+    pub fn set_enrolled_relays(
+        &mut self,
+        records: impl IntoIterator<Item = Delegated<Enrollment>>,
+        wall: UnixTime,
+    ) -> bool {
+        let selected = EnrolledRelays::select(self, records, wall);
+        let has_changed = selected != self.enrolled_relays;
+        if has_changed {
+            self.enrolled_relays = selected;
+        }
+        has_changed
+    }
+
+    /// Takes the enrolled relays of `other`, if that has the same manifests.
+    pub fn copy_enrolled_relays(&mut self, other: &Self) {
+        if other.manifest_id() == self.manifest_id() {
+            self.enrolled_relays = other.enrolled_relays.clone();
+        }
+    }
+
+    /// Iterates over the relays that a viewer may use: those of the manifest, and then the enrolled ones.
+    pub fn iterate_viewer_relays(&self) -> impl Iterator<Item = &RelayEntry> {
+        self.manifest().into_iter().flat_map(|manifest| &manifest.relays).chain(self.enrolled_relays.iter())
     }
 
     /// Returns whether any verified manifest revokes the credential of `key`.

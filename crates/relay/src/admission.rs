@@ -1,4 +1,4 @@
-//! Who gets service: holders of a ticket, pass or credential, and the relays of the manifest.
+//! Who gets service: holders of a ticket, pass or credential, the relays of the manifest, and enrolled relays.
 
 use blindrelay_proto::{Credential, DistributorId, Role, StreamId, Trust, TrustError, UnixTime, VerifyingKey};
 use blindrelay_session::message::{Admission, Hello, PROOF_CONTEXT};
@@ -17,6 +17,15 @@ pub enum PeerRole {
     /// A relay that acts as a source of a line.
     Transit,
     Administrator,
+    /// An enrolled relay, on the link that keeps it listed.
+    Registrant,
+}
+
+impl PeerRole {
+    /// Returns whether the peer takes part in the stream of its hello.
+    pub fn has_stream(self) -> bool {
+        !matches!(self, Self::Administrator | Self::Registrant)
+    }
 }
 
 /// The basis on which a peer was admitted, which can lapse later.
@@ -25,7 +34,7 @@ pub struct Grant {
     pub role: PeerRole,
     /// The key that the peer proved.
     pub key: VerifyingKey,
-    /// The credential's key and the earliest expiry in the chain; `None` for a relay.
+    /// The credential's key and the earliest expiry in the chain; `None` for a relay of the manifest.
     issuer: Option<(VerifyingKey, UnixTime)>,
 }
 
@@ -68,7 +77,9 @@ impl Grant {
                     Role::Publisher(channel) => (PeerRole::Publisher, channel),
                     Role::Reporter => (PeerRole::Reporter, StreamId::for_line(&credential.identity.signing)),
                     Role::Administrator | Role::Monitor => (PeerRole::Administrator, hello.stream),
-                    Role::Distributor | Role::Membership(_) => return Err(TrustError::Unauthorized),
+                    Role::Distributor | Role::Membership(_) | Role::Enrollment { .. } => {
+                        return Err(TrustError::Unauthorized);
+                    }
                 };
                 create(role, credential.identity.signing, credential, credential.expiry, stream)?
             }
@@ -79,7 +90,14 @@ impl Grant {
                 let stream = DistributorId::for_key(&key).get_key_stream(channel);
                 create(PeerRole::Publisher, key, credential, credential.expiry, stream)?
             }
-            Admission::Relay(key) => Self { role: PeerRole::Child, key: *key, issuer: None },
+            Admission::Enrollment(signed) => {
+                let (key, credential) = (trust.verify(signed, wall)?.0.signing_key, signed.credential.get_unverified());
+                create(PeerRole::Registrant, key, credential, credential.expiry, hello.stream)?
+            }
+            Admission::Relay(key) => {
+                let credential = trust.enrolled_relays().find_record(key).map(|it| it.credential.get_unverified());
+                Self { role: PeerRole::Child, key: *key, issuer: credential.map(|it| (it.identity.signing, it.expiry)) }
+            }
             Admission::Transit(key) => Self { role: PeerRole::Transit, key: *key, issuer: None },
         };
         grant.check_validity(trust, wall)?;
@@ -88,6 +106,11 @@ impl Grant {
             .verify(PROOF_CONTEXT, &[channel_binding], &hello.proof)
             .then_some(grant)
             .ok_or(TrustError::InvalidSignature)
+    }
+
+    /// Returns whether the peer is a relay that an enrollment credential has added.
+    pub fn is_enrolled(&self) -> bool {
+        matches!(self.role, PeerRole::Child | PeerRole::Registrant) && self.issuer.is_some()
     }
 
     /// Checks that the grant has not expired, been revoked or left the manifest.

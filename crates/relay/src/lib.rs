@@ -16,7 +16,7 @@ mod signal;
 mod stats;
 pub mod tree;
 
-pub use node::{RelayConfig, RelayNode, WorkerAvailability};
+pub use node::{EnrollmentState, RelayConfig, RelayNode, WorkerAvailability};
 pub use stats::{LinkQuality, RelayStats};
 
 use blindrelay_proto::Now;

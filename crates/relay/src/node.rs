@@ -1,6 +1,7 @@
 //! One relay worker: dispatches its peers' messages to the stream of their link.
 
 mod bundle_queue;
+mod enrollment;
 mod input_priority;
 mod key_streams;
 mod peers;
@@ -24,6 +25,7 @@ use blindrelay_session::{MessageEndpoint, send_train};
 use blindrelay_transport::{Endpoint, EndpointConfig, Event, Flow, LinkId, RateLimit, Tap};
 use bytes::Bytes;
 
+pub use self::enrollment::EnrollmentState;
 pub use self::worker_availability::WorkerAvailability;
 use crate::Context;
 use crate::admission::{Grant, PeerRole};
@@ -47,7 +49,7 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(4);
 pub struct RelayConfig {
     /// The relay's keys, as listed in the manifest.
     pub identity: Identity,
-    /// The organization's key and the manifest.
+    /// The organization's key and the manifest. An enrolled relay has its own record among the enrolled relays.
     pub trust: Trust,
     /// This worker's index, below `worker_count`.
     pub worker_index: u8,
@@ -106,7 +108,7 @@ impl Stream {
 }
 
 fn iterate_relay_keys(trust: &Trust) -> impl Iterator<Item = ExchangeKey> {
-    trust.manifest().into_iter().flat_map(|manifest| &manifest.relays).map(|relay| relay.contact.key)
+    trust.iterate_viewer_relays().map(|relay| relay.contact.key)
 }
 
 /// The state machine of one relay worker.
@@ -125,6 +127,7 @@ pub struct RelayNode {
     manifest_messages: ManifestMessages,
     manifest_responder: ManifestResponder,
     stored_manifest: ManifestId,
+    enrollment: enrollment::EnrollmentService,
     capacity: Capacity,
     worker_availability: WorkerAvailability,
     call_load: CallLoad,
@@ -161,6 +164,7 @@ impl RelayNode {
             manifest_messages: ManifestMessages::new(&config.trust),
             manifest_responder: ManifestResponder::new(config.trust.organization()),
             stored_manifest: ManifestId::default(),
+            enrollment: enrollment::EnrollmentService::new(&config),
             config,
             endpoint,
             peers: BTreeMap::new(),
@@ -292,6 +296,7 @@ impl RelayNode {
                 self.process_queued_bundles(now);
             }
             match event {
+                _ if self.handle_registration_event(now, &event) => {}
                 Event::Connected { .. }
                     if self.capacity.survey.handle_event(
                         now.instant,
@@ -340,8 +345,10 @@ impl RelayNode {
     fn handle_payload(&mut self, now: Now, link: LinkId, flow: Flow, payload: &Bytes) {
         let membership = match self.peers.get_mut(&link) {
             Some(peer) => {
-                let is_limited = matches!(peer.grant.role, PeerRole::Viewer | PeerRole::Source | PeerRole::Transit)
-                    && flow != Flow::Media;
+                let is_limited = matches!(
+                    peer.grant.role,
+                    PeerRole::Viewer | PeerRole::Source | PeerRole::Transit | PeerRole::Registrant
+                ) && flow != Flow::Media;
                 if is_limited && !peer.message_limit.consume_token(now.instant, MAX_CLIENT_MESSAGE_RATE) {
                     return self.endpoint.counters_mut().increment("message_rate_exceeded");
                 }
@@ -400,6 +407,11 @@ impl RelayNode {
                 let viewers = self.sample_viewers(now.wall, channel, sample_time);
                 self.endpoint.send(link, &Message::Status { status, viewers });
             }
+            (Some(_), Some(Message::EnrolledRelayRequest)) => self.answer_enrollment_request(link),
+            // Only a child that has announced the stream can become a source of it.
+            (Some(_), Some(Message::Announce(_))) if self.enrollment.is_enrolled_child(link) => {
+                self.endpoint.counters_mut().increment("unexpected_message")
+            }
             (Some((_, PeerRole::Viewer)), Some(Message::KeyStream(distributor, message))) => {
                 self.handle_key_stream_message(now, link, distributor, message)
             }
@@ -418,7 +430,7 @@ impl RelayNode {
             (PeerRole::Child, Some(Stream { service: Service::Broadcast(broadcast), .. })) => {
                 broadcast.is_supplying(*link)
             }
-            (role, _) => role != PeerRole::Administrator,
+            (role, _) => role.has_stream(),
         })
     }
 
@@ -493,6 +505,7 @@ impl Node for RelayNode {
         self.accept_handshakes(now);
         self.advance_capacity(now);
         self.update_drain(now.instant);
+        self.advance_enrollment(now);
         self.capacity.load_meter.record_turn(now.instant, self.poll_timeout().unwrap_or(Instant::MAX));
     }
 

@@ -68,7 +68,9 @@ impl ManifestExchange {
     /// Gives each of `self` and `relay` the manifests of the other. Returns whether `relay` changed.
     fn synchronize_relay(&mut self, now: Now, relay: &mut RelayNode) -> bool {
         self.publish_trust(relay.trust());
-        relay.merge_trust(now, &self.trust)
+        let has_changed = relay.merge_trust(now, &self.trust);
+        relay.share_enrolled_relays(now, &mut self.trust);
+        has_changed
     }
 }
 

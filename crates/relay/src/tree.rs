@@ -5,7 +5,8 @@
 
 use std::collections::BTreeSet;
 
-use blindrelay_proto::{ExchangeKey, Manifest, RelayEntry, StreamId};
+use blindrelay_proto::id::hash_parts;
+use blindrelay_proto::{ExchangeKey, Manifest, RelayEntry, StreamId, Trust};
 
 const FAN_OUT: usize = 32;
 /// The number of fallback parents from the relay's own zone, and again from all zones.
@@ -18,6 +19,20 @@ const MAX_PARENT_COUNT: usize = 16;
 fn get_zone_fan_out(manifest: &Manifest) -> usize {
     let zones: BTreeSet<_> = manifest.relays.iter().map(|relay| &relay.zone).collect();
     if zones.len() <= FAN_OUT + 1 { FAN_OUT } else { FAN_OUT.min(zones.len().isqrt() + 1) }
+}
+
+/// Returns the parents of the listed or enrolled relay with `own_key`, best first. All of them are in the manifest.
+///
+/// Enrolled relays are leaves, and spread evenly over the relays of their zone.
+pub fn select_parents<'a>(trust: &'a Trust, stream: &StreamId, own_key: &ExchangeKey) -> Vec<&'a RelayEntry> {
+    let Some(manifest) = trust.manifest() else { return Vec::new() };
+    let Some(own) = trust.enrolled_relays().iter().find(|relay| relay.contact.key == *own_key) else {
+        return list_parents(manifest, stream, own_key);
+    };
+    let mut relays = Vec::from_iter(&manifest.relays);
+    relays.sort_by_cached_key(|relay| hash_parts("blindrelay leaf", &[&stream.0, &own_key.0, &relay.contact.key.0]));
+    let local_relays = Vec::from_iter(relays.extract_if(.., |relay| relay.zone == own.zone).take(FALLBACK_COUNT));
+    local_relays.into_iter().chain(relays).take(MAX_PARENT_COUNT).collect()
 }
 
 /// Returns the parents of the relay with `own_key`, best first. The root has none.
@@ -54,7 +69,6 @@ pub fn list_parents<'a>(manifest: &'a Manifest, stream: &StreamId, own_key: &Exc
 mod tests {
     use std::collections::BTreeMap;
 
-    use blindrelay_proto::id::hash_parts;
     use blindrelay_proto::{Contact, UnixTime, VerifyingKey};
 
     use super::*;

@@ -313,7 +313,8 @@ impl RosterNode {
         let key = match &hello.principal {
             Principal::Client(credential) => {
                 let credential = self.trust().verify_credential(credential, now.wall)?;
-                (credential.role != Role::Reporter).then_some(&credential.identity.signing)
+                (!matches!(credential.role, Role::Reporter | Role::Enrollment { .. }))
+                    .then_some(&credential.identity.signing)
             }
             Principal::Node(key) => self.peers.membership().find_assignment(key).is_ok().then_some(key),
         };

@@ -4,8 +4,8 @@ use blindrelay_proto::clock_proof::{ClockNonce, ClockProof};
 use blindrelay_proto::key_update::KeyCursor;
 use blindrelay_proto::manifest_fetch::{ManifestChunk, ManifestOffer};
 use blindrelay_proto::{
-    Bundle, Credential, Delegated, DistributorId, ExchangeKey, Identity, Incarnation, Manifest, ManifestId, Pass,
-    Route, Signature, Signed, StreamHeader, StreamId, Ticket, Trust, TrustError, UnixTime, VerifyingKey, codec,
+    Bundle, Credential, Delegated, DistributorId, Enrollment, ExchangeKey, Identity, Incarnation, Manifest, ManifestId,
+    Pass, Route, Signature, Signed, StreamHeader, StreamId, Ticket, Trust, TrustError, UnixTime, VerifyingKey, codec,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -29,6 +29,9 @@ pub const HIGH_LOAD: u32 = FULL_LOAD / 10 * 7;
 pub const DRAINING_LOAD: u32 = u32::MAX;
 /// What a full worker states as `retry_after_ms`. It updates its limits at this interval.
 pub const FULL_RETRY_AFTER_MS: u16 = 500;
+
+/// How many enrolled relays a viewer knows, besides those that it uses.
+pub const VIEWER_ENROLLMENT_COUNT: usize = 8;
 
 /// A message on the control or bulk flow.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, EnumCount)]
@@ -143,6 +146,10 @@ pub enum Message {
     SummaryRequest,
     /// The answer to such a request.
     Summary(Box<AudienceSummary>),
+    /// Enrolled relays, for a viewer, an enrolled relay or an administrator. They add to the earlier ones unless `replaces`.
+    EnrolledRelays { records: Vec<Delegated<Enrollment>>, replaces: bool },
+    /// An enrolled relay or an administrator asks for `EnrolledRelays`.
+    EnrolledRelayRequest,
 }
 
 /// What a viewer and its relay exchange about a key stream. Its `Announce`, `Reply` and `KeySlice` need no such envelope.
@@ -318,6 +325,8 @@ pub enum Admission {
         /// The channel.
         channel: StreamId,
     },
+    /// A relay that is listed as enrolled for as long as this link lasts. It may then take streams as a `Relay`.
+    Enrollment(Box<Delegated<Enrollment>>),
 }
 
 /// Why a relay does not serve a link. Relays are not trusted, so a client tries others.

@@ -1,4 +1,4 @@
-//! `credential`: the credentials of administrators, publishers, reporters, monitors and key distributors.
+//! `credential`: the credentials of administrators, publishers, reporters, monitors, services and enrolled relays.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use blindrelay_client::store::{CredentialEntry, CredentialFile, CredentialList, OrganizationKey, Record, StagedFile};
 use blindrelay_net::get_now;
+use blindrelay_proto::enrollment::MAX_ENROLLED_RELAY_COUNT;
 use blindrelay_proto::{Entropy, Role};
 use clap::{Args, Subcommand, ValueEnum};
 use serde_json::json;
@@ -28,7 +29,8 @@ pub enum CredentialCommand {
   blindrelay credential create administrator --encrypt
   blindrelay credential create publisher --channel briefing
   blindrelay credential create reporter --name desk-2 --valid-for 90d
-  blindrelay credential create distributor --name keys-1")]
+  blindrelay credential create distributor --name keys-1
+  blindrelay credential create enrollment --max-relays 40 --valid-for 90d")]
     Create(CreateOptions),
     /// List the credentials that the organization has issued
     #[command(after_help = "Examples:
@@ -67,6 +69,8 @@ enum RoleName {
     Distributor,
     /// Issues tickets and removes subscribers on one channel, for `membership serve`
     Membership,
+    /// Adds relays that serve only viewers, for `relay --enroll`
+    Enrollment,
 }
 
 #[derive(Args)]
@@ -76,6 +80,9 @@ pub struct CreateOptions {
     /// The channel of a publisher or of a membership service
     #[arg(long, value_parser = parse_label)]
     channel: Option<String>,
+    /// How many relays may run with an enrollment credential at once
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=i64::from(MAX_ENROLLED_RELAY_COUNT)))]
+    max_relays: Option<u16>,
     /// A unique name for the credential and its file [default: the role]
     #[arg(long, value_parser = parse_label)]
     name: Option<String>,
@@ -100,7 +107,7 @@ impl CredentialCommand {
 
 fn run_create(context: &Context, options: CreateOptions) -> Result<()> {
     let key: OrganizationKey = context.load_secret(&options.authority.key.organization)?;
-    let role = resolve_role(&key, options.role, options.channel.as_deref())?;
+    let role = resolve_role(&key, &options)?;
     let name = options.name.unwrap_or_else(|| get_role_name(role).to_owned());
     let request = CredentialRequest { name: &name, role, channel_name: options.channel, validity: options.valid_for };
     check_unused_name(&options.authority.key.load_credential_list()?, &name)?;
@@ -122,8 +129,16 @@ fn run_create(context: &Context, options: CreateOptions) -> Result<()> {
     Ok(context.output.print_result(value, text)?)
 }
 
-fn resolve_role(key: &OrganizationKey, role: RoleName, channel_name: Option<&str>) -> Result<Role> {
-    match (role, channel_name) {
+fn resolve_role(key: &OrganizationKey, options: &CreateOptions) -> Result<Role> {
+    let role = options.role;
+    if options.max_relays.is_some() && !matches!(role, RoleName::Enrollment) {
+        return Err(failure!(InvalidInput, "--max-relays applies only to an enrollment credential"));
+    }
+    match (role, options.channel.as_deref()) {
+        (RoleName::Enrollment, None) => match options.max_relays {
+            Some(max_relay_count) => Ok(Role::Enrollment { max_relay_count }),
+            None => Err(failure!(InvalidInput, "an enrollment credential needs --max-relays")),
+        },
         (RoleName::Administrator, None) => Ok(Role::Administrator),
         (RoleName::Reporter, None) => Ok(Role::Reporter),
         (RoleName::Monitor, None) => Ok(Role::Monitor),

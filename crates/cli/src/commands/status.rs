@@ -8,6 +8,7 @@ use blindrelay_client::admin::{
     AdminError, ClusterStatus, GatewayReport, GatewayState, PublisherStatus, RelayReport, RelayStatus, RosterReport,
     RosterState, SubscriberState, probe_gateways,
 };
+use blindrelay_net::get_now;
 use blindrelay_proto::ManifestId;
 use blindrelay_proto::timeouts::VIEW_LEASE;
 use clap::Args;
@@ -101,8 +102,11 @@ pub async fn show_status(context: &Context, options: StatusOptions) -> Result<()
         admin.get_distributor_status(channel_id),
         probe_gateways(admin.trust(), options.admin.timeout)
     );
-    let (status, newest_trust) = (status?, admin.get_newest_trust());
-    if newest_trust.manifest_id() != admin.trust().manifest_id() {
+    let (status, mut newest_trust) = (status?, admin.get_newest_trust());
+    let enrollments = status.relays.iter().filter_map(|relay| relay.enrollment.clone());
+    if newest_trust.set_enrolled_relays(enrollments, get_now().wall)
+        || newest_trust.manifest_id() != admin.trust().manifest_id()
+    {
         (distributors, gateways) = tokio::join!(
             admin.get_distributor_status(channel_id),
             probe_gateways(&newest_trust, options.admin.timeout)
@@ -215,12 +219,16 @@ async fn find_rollback(session: &AdminSession) -> Result<Option<String>> {
     Ok(None)
 }
 
+fn iterate_listed_relays(status: &ClusterStatus) -> impl Iterator<Item = &RelayReport> {
+    status.relays.iter().filter(|relay| relay.enrollment.is_none())
+}
+
 fn has_roster_majority(status: &ClusterStatus) -> bool {
     status.roster.iter().filter_map(|node| node.status).filter(|node| node.is_serving).count() > status.roster.len() / 2
 }
 
 async fn create_channel_report(session: &AdminSession, name: String, status: &ClusterStatus) -> Result<ChannelReport> {
-    let relays = Vec::from_iter(status.relays.iter().filter_map(|relay| relay.status));
+    let relays = Vec::from_iter(iterate_listed_relays(status).filter_map(|relay| relay.status));
     let publishers = Vec::from_iter(status.roster.iter().filter_map(|node| node.status?.publisher));
     let state = get_channel_state(&relays, &publishers, has_roster_majority(status));
     let holders = match has_roster_majority(status) {
@@ -282,13 +290,13 @@ fn get_channel_state(relays: &[RelayStatus], publishers: &[PublisherStatus], has
 fn is_isolated(relay: &RelayStatus, cluster: &ClusterStatus) -> bool {
     // A relay that has not probed yet has only just started.
     let is_running = |report: &&RelayReport| report.status.is_some_and(|status| status.probed_relay_count > 0);
-    let stopped_count = cluster.relays.len() - cluster.relays.iter().filter(is_running).count();
+    let stopped_count = iterate_listed_relays(cluster).filter(|report| !is_running(report)).count();
     relay.unreachable_relay_count == relay.probed_relay_count && relay.probed_relay_count as usize > stopped_count
 }
 
 pub fn list_node_reports(status: &ClusterStatus, distributors: &[RelayReport]) -> Vec<NodeReport> {
     let describe_relay = |relay: &RelayReport| NodeReport {
-        role: "relay",
+        role: if relay.enrollment.is_some() { "enrolled" } else { "relay" },
         address: relay.entry.contact.address,
         zone: relay.entry.zone.escape_debug().to_string(),
         state: match relay.status {

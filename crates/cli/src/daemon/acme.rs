@@ -64,6 +64,11 @@ pub struct AcmeClient {
 }
 
 impl AcmeOptions {
+    /// Returns the URLs of WebTransport and WebSocket at the name of `--acme`, whose port 443 reaches this process.
+    pub fn list_gateway_urls(&self) -> Vec<String> {
+        self.acme.iter().flat_map(|name| [format!("https://{name}/"), format!("wss://{name}/")]).collect()
+    }
+
     /// Returns `None` without `--acme`. The certificate is the stored one, or absent until the first order ends.
     pub fn open_client(&self) -> Result<Option<AcmeClient>> {
         let Some(name) = self.acme.clone() else { return Ok(None) };

@@ -5,15 +5,17 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
-use blindrelay_client::store::{ManifestFile, Record, StagedFile, save_trust};
-use blindrelay_proto::{Manifest, Trust};
+use blindrelay_client::admin::Admin;
+use blindrelay_client::store::{CredentialFile, ManifestFile, Record, StagedFile, save_trust};
+use blindrelay_net::get_now;
+use blindrelay_proto::{EnrolledRelays, Manifest, Trust};
 use clap::Args;
 use serde_json::{Value, json};
 use tracing::{info, warn};
 
 use super::manifest::refresh_trust;
 use super::register_stop_flag;
-use crate::context::{Context, MANIFEST_PATH, read_trust};
+use crate::context::{Context, MANIFEST_PATH, block_on, read_trust};
 use crate::failure::failure;
 
 /// The time between two requests to the nodes.
@@ -31,6 +33,9 @@ pub struct FollowOptions {
     /// Keep the nodes' addresses in this JSON file, for Prometheus's file_sd_configs
     #[arg(long, value_name = "FILE")]
     prometheus_targets: Option<PathBuf>,
+    /// A monitor's credential, with which the targets include the enrolled relays
+    #[arg(long, value_name = "FILE", requires = "prometheus_targets")]
+    credential: Option<PathBuf>,
 }
 
 pub fn follow_manifest(context: &Context, options: &FollowOptions) -> Result<()> {
@@ -43,6 +48,9 @@ pub fn follow_manifest(context: &Context, options: &FollowOptions) -> Result<()>
             return Err(failure!(InvalidInput, "--site {site:?} has the manifest of another organization"));
         }
     }
+    let load_monitor =
+        |path| context.verify_credential(context.load_secret(path)?, path, &trust, &options.manifest, &["monitor"]);
+    let monitor = options.credential.as_deref().map(load_monitor).transpose()?;
     let is_stop_requested = register_stop_flag()?;
     context.output.start_log_thread()?;
     options.write_outputs(&trust)?;
@@ -56,7 +64,9 @@ pub fn follow_manifest(context: &Context, options: &FollowOptions) -> Result<()>
         read_trust(&options.manifest).iter().for_each(|stored| _ = trust.merge(stored));
         let result = refresh_trust(trust.clone()).and_then(|newest| {
             trust = newest;
-            options.write_outputs(&trust)
+            let result =
+                monitor.as_ref().map_or(Ok(()), |monitor| block_on(update_enrolled_relays(monitor, &mut trust)));
+            options.write_outputs(&trust).and(result)
         });
         let error = result.err().map(|error| format!("{error:#}"));
         if let Some(error) = error.as_ref().filter(|_| error != last_error) {
@@ -67,13 +77,21 @@ pub fn follow_manifest(context: &Context, options: &FollowOptions) -> Result<()>
     Ok(())
 }
 
+async fn update_enrolled_relays(monitor: &CredentialFile, trust: &mut Trust) -> Result<()> {
+    let mut listed = trust.clone();
+    listed.set_enrolled_relays([], get_now().wall);
+    let status = Admin::start(monitor.clone(), listed)?.with_timeout(REFRESH_INTERVAL).get_status(None).await?;
+    trust.set_enrolled_relays(status.relays.into_iter().filter_map(|relay| relay.enrollment), get_now().wall);
+    Ok(())
+}
+
 impl FollowOptions {
     /// A file that cannot be written keeps no other from being updated.
     fn write_outputs(&self, trust: &Trust) -> Result<()> {
         let (file, manifest) = ManifestFile::from_trust(trust).zip(trust.manifest()).context("there is no manifest")?;
         let mut results = vec![save_trust(trust, &self.manifest).map(drop).map_err(Into::into)];
         results.extend(self.sites.iter().map(|site| write_public_file(&site.join(MANIFEST_PATH), &file.to_text())));
-        let targets = list_targets(manifest).to_string();
+        let targets = list_targets(manifest, trust.enrolled_relays()).to_string();
         results.extend(self.prometheus_targets.iter().map(|path| write_public_file(path, &targets)));
         results.into_iter().collect()
     }
@@ -92,10 +110,13 @@ fn write_public_file(path: &Path, line: &str) -> Result<()> {
 }
 
 /// A node serves its metrics on the TCP port with the number of its UDP port.
-fn list_targets(manifest: &Manifest) -> Value {
+fn list_targets(manifest: &Manifest, enrolled_relays: &EnrolledRelays) -> Value {
     let create_group = |role: &str, addresses: Vec<_>| json!({ "labels": { "job": format!("blindrelay-{role}") }, "targets": addresses });
     json!([
-        create_group("relay", manifest.relays.iter().map(|node| node.contact.address).collect()),
+        create_group(
+            "relay",
+            manifest.relays.iter().chain(enrolled_relays.iter()).map(|node| node.contact.address).collect()
+        ),
         create_group("roster", manifest.roster.iter().map(|node| node.contact.address).collect()),
         create_group("distributor", manifest.distributors.iter().map(|node| node.contact.address).collect()),
     ])

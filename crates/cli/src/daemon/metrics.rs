@@ -39,6 +39,10 @@ pub enum Health {
     CertificateExpired,
     /// `--acme` has not obtained a certificate yet.
     NoCertificate,
+    /// No relay of the manifest answers an enrolled relay, or accepts its credential.
+    Unregistered,
+    /// The count of an enrolled relay's credential is used up, or another enrolled relay has its address.
+    EnrollmentFull,
     Unresponsive,
     /// A publisher, key distributor or membership service has no fresh view of the roster.
     Paused,

@@ -2,6 +2,7 @@
 
 mod acme;
 pub mod distributor;
+mod enrollment;
 pub mod follower;
 pub mod gateway;
 pub mod http;

@@ -8,12 +8,13 @@ use std::sync::Arc;
 use anyhow::{Context as _, Result, ensure};
 use blindrelay_carrier::listener::ListenerGroup;
 use blindrelay_carrier::{Limits, SessionTable};
-use blindrelay_proto::{ManifestId, Reachable, Trust};
+use blindrelay_proto::{Delegated, Enrollment, ManifestId, Reachable, Trust};
 use blindrelay_relay::server::{Server, ServerConfig};
 use clap::{ArgGroup, Args};
 use tracing::info;
 
 use super::acme::{AcmeClient, AcmeOptions};
+use super::enrollment::{EnrollmentOptions, add_enrollment_state, check_enrollment};
 use super::manifest::refresh_trust;
 use super::metrics::{Health, Sample};
 use super::tunnels::{CertificateMonitor, add_session_metrics, fit_limits, get_default_address, warn_about_limits};
@@ -40,6 +41,8 @@ pub struct RelayOptions {
     max_egress_mbps: Option<u32>,
     #[command(flatten)]
     browsers: BrowserOptions,
+    #[command(flatten)]
+    enrollment: EnrollmentOptions,
 }
 
 #[derive(Args)]
@@ -89,6 +92,8 @@ struct RelayService {
     /// Both are `None` without TLS.
     certificate: Option<Rc<CertificateMonitor>>,
     sessions: Option<Arc<SessionTable>>,
+    /// The record of an enrolled relay.
+    enrollment: Option<Delegated<Enrollment>>,
 }
 
 impl Service for RelayService {
@@ -133,6 +138,14 @@ impl Service for RelayService {
         };
         self.sessions.iter().for_each(|table| add_session_metrics(table, &mut sample));
         self.certificate.iter().for_each(|certificate| certificate.update_sample(&mut sample));
+        if let Some(record) = &self.enrollment {
+            check_enrollment(&self.get_trust(), record)?;
+            let states = self.server.call_workers(|relay, _| relay.get_enrollment_state());
+            add_enrollment_state(states.into_iter().flatten().next().unwrap_or_default(), &mut sample);
+        } else {
+            let enrolled_count = self.get_trust().enrolled_relays().records().len() as u64;
+            sample.gauges.push(("enrolled_relays", "The enrolled relays that are registered here", enrolled_count));
+        }
         Ok(sample)
     }
 
@@ -172,20 +185,27 @@ fn start_service(
     };
     let server = Server::start_with(config, listeners, |relay, _| relay)
         .with_context(|| format!("cannot listen on UDP {}", setup.bind_address))?;
-    Ok(RelayService { server, health: Health::Serving, max_viewer_count, certificate, sessions })
+    let enrollment = setup.trust.enrolled_relays().find_record(&setup.identity.public().signing).cloned();
+    Ok(RelayService { server, health: Health::Serving, max_viewer_count, certificate, sessions, enrollment })
 }
 
 pub fn run_relay(context: &Context, options: RelayOptions) -> Result<()> {
-    let mut setup = options.node.load_setup(&options.key, "relay", |manifest| {
-        manifest.relays.iter().flat_map(Reachable::list_contacts).collect()
-    })?;
+    let mut setup =
+        match options.enrollment.load_setup(context, &options.node, options.browsers.acme.list_gateway_urls())? {
+            Some(setup) => setup,
+            None => options.node.load_setup(&options.key, "relay", |manifest| {
+                manifest.relays.iter().flat_map(Reachable::list_contacts).collect()
+            })?,
+        };
     let load_certificate = |path| CertificateMonitor::load(path, &options.browsers.certificate_key).map(Rc::new);
     let certificate = options.browsers.certificate.as_deref().map(load_certificate).transpose()?;
     let acme = options.browsers.acme.open_client()?;
     let certificate =
         certificate.or_else(|| Some(Rc::new(CertificateMonitor::new(acme.as_ref()?.certificate.clone()))));
     // The file may be a backup, or lack a revocation that was pushed while the relay was down.
-    setup.update_trust(refresh_trust(setup.trust.clone())?);
+    if setup.trust.enrolled_relays().records().is_empty() {
+        setup.update_trust(refresh_trust(setup.trust.clone())?);
+    }
     let mut service = start_service(&options, &setup, certificate.clone())?;
     let mut monitor = Monitor::start(context, &options.node, &setup)?;
     acme.map(AcmeClient::start_renewals).transpose()?;

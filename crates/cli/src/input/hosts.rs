@@ -44,7 +44,7 @@ pub struct Hosts {
 ///
 /// `resolve_name` supplies the addresses of a node that is listed with a name and no address.
 pub fn parse_hosts(text: &str, resolve_name: Resolver<'_>) -> Result<Hosts, String> {
-    let mut parser = Parser { hosts: Hosts::default(), addresses: HashSet::new(), keys: HashSet::new(), resolve_name };
+    let mut parser = Parser::new(resolve_name);
     let text = text.trim_start_matches('\u{feff}');
     let mut add_line = |number, line: &str| parser.add_line(line).map_err(|cause| format!("line {number}: {cause}"));
     match detect_table(text) {
@@ -73,6 +73,17 @@ pub fn parse_hosts(text: &str, resolve_name: Resolver<'_>) -> Result<Hosts, Stri
         return Err(format!("{} roster nodes are listed; expected 1, 3 or 5", hosts.roster.len()));
     }
     Ok(hosts)
+}
+
+/// Returns the relay that has `endpoints`, which are spelled as in a list of hosts.
+pub fn parse_relay(
+    endpoints: &[String],
+    identity: PublicIdentity,
+    zone: String,
+    resolve_name: Resolver<'_>,
+) -> Result<RelayEntry, String> {
+    let endpoints = endpoints.iter().map(|text| parse_endpoint(text.trim())).collect::<Result<_, _>>()?;
+    Parser::new(resolve_name).create_node(endpoints, identity, zone).map(NodeLine::into_relay)
 }
 
 /// The layout of a spreadsheet's export.
@@ -114,7 +125,18 @@ struct NodeLine {
     zone: String,
 }
 
-impl Parser<'_> {
+impl NodeLine {
+    fn into_relay(self) -> RelayEntry {
+        let Self { contact, alternatives, identity, zone } = self;
+        RelayEntry { contact, alternatives, signing_key: identity.signing, zone }
+    }
+}
+
+impl<'a> Parser<'a> {
+    fn new(resolve_name: Resolver<'a>) -> Self {
+        Self { hosts: Hosts::default(), addresses: HashSet::new(), keys: HashSet::new(), resolve_name }
+    }
+
     fn add_line(&mut self, line: &str) -> Result<(), String> {
         let is_comment = |(index, _): &(usize, &str)| !line[index + 1..].starts_with(HASH_PREFIX);
         let content = line.match_indices('#').find(is_comment).map_or(line, |(index, _)| &line[..index]);
@@ -127,8 +149,8 @@ impl Parser<'_> {
             "role" | "sep=" => {}
             "bootstrap" => self.add_bootstrap_name(&fields)?,
             "relay" => {
-                let NodeLine { contact, alternatives, identity, zone } = self.parse_node(&fields)?;
-                self.hosts.relays.push(RelayEntry { contact, alternatives, signing_key: identity.signing, zone });
+                let relay = self.parse_node(&fields)?.into_relay();
+                self.hosts.relays.push(relay);
             }
             "roster" => {
                 let NodeLine { contact, alternatives, identity, .. } = self.parse_node(&fields)?;
@@ -174,9 +196,18 @@ impl Parser<'_> {
             Some((endpoints, [key, zone])) => (endpoints, key, Some(*zone)),
             _ => return Err("expected ROLE ENDPOINT... PUBLIC_KEY [ZONE]".to_owned()),
         };
-        let mut endpoints = endpoint_fields.iter().map(|field| parse_endpoint(field)).collect::<Result<Vec<_>, _>>()?;
+        let endpoints = endpoint_fields.iter().map(|field| parse_endpoint(field)).collect::<Result<Vec<_>, _>>()?;
         let identity = PublicIdentity::from_text(key).map_err(|cause| format!("invalid public key: {cause}"))?;
         let zone = zone.map(parse_label).transpose().map_err(|cause| format!("invalid zone: {cause}"))?;
+        self.create_node(endpoints, identity, zone.unwrap_or_default())
+    }
+
+    fn create_node(
+        &mut self,
+        mut endpoints: Vec<NodeEndpoint>,
+        identity: PublicIdentity,
+        zone: String,
+    ) -> Result<NodeLine, String> {
         if !endpoints.iter().any(|endpoint| get_address(endpoint).is_some()) {
             endpoints.splice(..0, self.resolve_addresses(&endpoints)?);
         }
@@ -197,7 +228,7 @@ impl Parser<'_> {
         }
         endpoints.retain(|endpoint| *endpoint != NodeEndpoint::Address(address));
         let contact = Contact { address, key: identity.exchange };
-        Ok(NodeLine { contact, alternatives: endpoints, identity, zone: zone.unwrap_or_default() })
+        Ok(NodeLine { contact, alternatives: endpoints, identity, zone })
     }
 
     /// Returns the addresses of the names among `endpoints`, in a stable order with IPv4 first.

@@ -7,6 +7,7 @@ mod caller_input;
 mod calls;
 mod certificates;
 mod distributors;
+mod enrollment;
 mod environment;
 mod firewall;
 mod follower;

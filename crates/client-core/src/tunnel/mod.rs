@@ -129,6 +129,7 @@ pub struct TunnelRouter {
     carriers: [Carrier; 2],
     directory: BTreeMap<SocketAddr, DirectoryEntry>,
     manifest_id: ManifestId,
+    enrolled_relays: blindrelay_proto::EnrolledRelays,
     organization: Option<VerifyingKey>,
     routes: BTreeMap<SocketAddr, Route>,
     /// By [`get_group_index`](Self::get_group_index).
@@ -149,6 +150,7 @@ impl TunnelRouter {
             carriers: [preferred_carrier; 2],
             directory: BTreeMap::new(),
             manifest_id: ManifestId::default(),
+            enrolled_relays: Default::default(),
             organization: None,
             routes: BTreeMap::new(),
             fallbacks: Default::default(),
@@ -162,12 +164,22 @@ impl TunnelRouter {
         router
     }
 
-    /// Takes the gateways from the manifest of `trust`, if that is new.
+    /// Takes the gateways from the manifest and the enrolled relays of `trust`, if those are new.
     pub fn update_directory(&mut self, trust: &Trust) {
         self.organization = Some(*trust.organization());
-        let Some(manifest) = trust.manifest().filter(|_| trust.manifest_id() != self.manifest_id) else { return };
-        self.manifest_id = trust.manifest_id();
+        let Some(manifest) = trust.manifest() else { return };
+        if *trust.enrolled_relays() != self.enrolled_relays {
+            let previous = std::mem::replace(&mut self.enrolled_relays, trust.enrolled_relays().clone());
+            for contact in previous.iter().flat_map(Reachable::list_contacts) {
+                self.directory.remove(&contact.address);
+            }
+            self.add_nodes(&Vec::from_iter(trust.enrolled_relays().iter().cloned()), true);
+        }
+        if std::mem::replace(&mut self.manifest_id, trust.manifest_id()) == self.manifest_id {
+            return;
+        }
         self.directory.clear();
+        self.add_nodes(&Vec::from_iter(trust.enrolled_relays().iter().cloned()), true);
         self.add_nodes(&manifest.relays, true);
         // Key distributors take the carrier of the relays, since no majority of them matters.
         self.add_nodes(&manifest.distributors, true);

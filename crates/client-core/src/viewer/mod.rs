@@ -3,6 +3,7 @@
 mod arrival_estimator;
 mod audience;
 mod bundles;
+mod enrolled_relays;
 mod event;
 mod playback;
 mod relay_candidates;
@@ -318,6 +319,13 @@ impl ViewerNode {
             Message::SourceLost => self.relay_monitor.handle_source_lost(now.instant, link, &mut self.connection),
             Message::NewestBundle(bytes) => self.receiver.handle_previous_end(now, &bytes),
             Message::NewestBundleRequest => self.send_newest_bundle(link),
+            Message::EnrolledRelays { records, replaces } => {
+                if enrolled_relays::adopt_enrolled_relays(&mut self.connection, records, replaces, now.wall)
+                    && self.connection.trust.manifest().is_some()
+                {
+                    self.select_relays(&Bootstrap::default());
+                }
+            }
             Message::Welcome { .. } => {}
             _ => self.connection.endpoint.counters_mut().increment("unexpected_message"),
         }

@@ -8,7 +8,7 @@ use crate::relay_connection::RelayConnection;
 /// The first candidates of the own zone, and of the other zones, include this many for each address family and for gateways.
 const SAMPLE_COUNT: usize = 24;
 
-/// Takes the candidates of `connection` from its manifest, or from `bootstrap` without one.
+/// Takes the candidates of `connection` from its manifest and enrolled relays, or from `bootstrap` without one.
 pub fn select_candidates(
     connection: &mut RelayConnection,
     bootstrap: &Bootstrap,
@@ -17,11 +17,12 @@ pub fn select_candidates(
     entropy: &mut Entropy,
 ) {
     let mut relays: Vec<BootstrapRelay> = match connection.trust.manifest() {
-        Some(manifest) => {
-            (manifest.relays.iter().filter(|relay| !needs_gateway || relay.list_gateways().next().is_some()))
-                .map(Into::into)
-                .collect()
-        }
+        Some(_) => (connection
+            .trust
+            .iterate_viewer_relays()
+            .filter(|relay| !needs_gateway || relay.list_gateways().next().is_some()))
+        .map(Into::into)
+        .collect(),
         None => bootstrap.relays.clone(),
     };
     entropy.shuffle(&mut relays);

@@ -18,7 +18,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use blindrelay_net::get_now;
-use blindrelay_proto::{Bootstrap, ChannelRoot, RelayEntry, Role, Signer, StreamId, Trust, TrustError, UnixTime};
+use blindrelay_proto::{Bootstrap, ChannelRoot, Role, Signer, StreamId, Trust, TrustError, UnixTime};
 use blindrelay_roster::DEFAULT_REQUEST_TIMEOUT;
 pub use blindrelay_roster::register::SuspensionState;
 pub use blindrelay_roster::{
@@ -45,7 +45,7 @@ pub use self::channel::store::{ListStore, StoredList, UpdateOptions};
 pub use self::channel::sync_plan::{SyncChanges, SyncPlan, SyncPolicy, plan_sync};
 pub use self::channel::validity::{EntryState, ListedState};
 pub use self::relay_probe::RelayReport;
-use self::relay_probe::{ProbeConfig, RelayProbe, list_distributors, list_relays};
+use self::relay_probe::{ProbeConfig, ProbeKind, RelayProbe};
 use self::roster::RosterClient;
 pub use self::roster::{Holders, combine_states};
 pub use self::subscribers::IssuedTickets;
@@ -109,7 +109,7 @@ impl From<RequestError> for AdminError {
 /// What the nodes of a cluster answered, in the order of the manifest.
 #[derive(Clone, Debug)]
 pub struct ClusterStatus {
-    /// The relays.
+    /// The relays. [`Admin::get_status`] appends the enrolled ones.
     pub relays: Vec<RelayReport>,
     /// The roster nodes.
     pub roster: Vec<RosterReport>,
@@ -186,7 +186,7 @@ impl Admin {
     pub async fn get_status(&self, channel: Option<StreamId>) -> Result<ClusterStatus, AdminError> {
         let trust = self.get_newest_trust();
         let (relays, roster) = tokio::join!(
-            self.probe_nodes(list_relays, trust, channel, false),
+            self.probe_nodes(ProbeKind::RelayStatus, trust, channel),
             self.roster.get_status(self.timeout, channel)
         );
         Ok(ClusterStatus { relays: relays?, roster: roster? })
@@ -195,7 +195,7 @@ impl Admin {
     /// Like [`get_status`](Self::get_status), for the key distributors that are not revoked. They answer as relays do,
     /// and count their sessions as viewers.
     pub async fn get_distributor_status(&self, channel: Option<StreamId>) -> Result<Vec<RelayReport>, AdminError> {
-        Ok(self.probe_nodes(list_distributors, self.get_newest_trust(), channel, false).await?)
+        Ok(self.probe_nodes(ProbeKind::DistributorStatus, self.get_newest_trust(), channel).await?)
     }
 
     /// Returns for each roster node whether it answers, and serves after the latest roster change of [`trust`](Self::trust).
@@ -215,7 +215,7 @@ impl Admin {
     pub async fn push_manifest(&self) -> Result<ClusterStatus, AdminError> {
         self.get_name_key()?;
         let (relays, roster) = tokio::join!(
-            self.probe_nodes(list_relays, self.trust.clone(), None, true),
+            self.probe_nodes(ProbeKind::RelayPush, self.trust.clone(), None),
             self.roster.push_manifests(self.timeout)
         );
         Ok(ClusterStatus { relays: relays?, roster: roster? })
@@ -224,7 +224,7 @@ impl Admin {
     /// Like [`push_manifest`](Self::push_manifest), for the key distributors. They also fetch it from the other nodes.
     pub async fn push_manifest_to_distributors(&self) -> Result<Vec<RelayReport>, AdminError> {
         self.get_name_key()?;
-        Ok(self.probe_nodes(list_distributors, self.trust.clone(), None, true).await?)
+        Ok(self.probe_nodes(ProbeKind::DistributorPush, self.trust.clone(), None).await?)
     }
 
     /// Returns whether a majority of the roster has stored every revocation that this client knows.
@@ -254,23 +254,21 @@ impl Admin {
 
     async fn probe_nodes(
         &self,
-        list_nodes: fn(&Trust) -> Vec<RelayEntry>,
+        kind: ProbeKind,
         trust: Trust,
         channel: Option<StreamId>,
-        is_pushing: bool,
     ) -> Result<Vec<RelayReport>, Error> {
         // This names the nodes' gateways to the driver.
-        let relays = Vec::from_iter(list_nodes(&trust).iter().map(Into::into));
+        let relays = Vec::from_iter(kind.list_nodes(&trust).iter().map(Into::into));
         if relays.is_empty() {
             return Ok(Vec::new());
         }
         let bootstrap = Bootstrap { relays, names: Vec::new() };
         let config = ProbeConfig {
-            list_nodes,
+            kind,
             trust,
             signer: self.signer.clone(),
             stream: channel.unwrap_or(StreamId([0; 16])),
-            is_pushing,
             timeout: blindrelay_roster::limit_survey_timeout(self.timeout, MAX_PROBE_TIMEOUT),
         };
         let probe = Driver::spawn_client(&NetworkOptions::default(), None, bootstrap, |now, entropy| {

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{
-    DistributorEntry, Entropy, ExchangeKey, Instant, ManifestId, Node, Now, Outbox, Reachable, RelayEntry, Signer,
-    StreamId, Trust,
+    Delegated, DistributorEntry, Enrollment, Entropy, ExchangeKey, Instant, ManifestId, Node, Now, Outbox, Reachable,
+    RelayEntry, Signer, StreamId, Trust,
 };
 use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::{Admission, Message, Refusal, RelayStatus};
@@ -29,13 +29,17 @@ const POLL_INTERVAL_PER_QUERY: Duration = Duration::from_micros(500);
 const MAX_TRANSFER_LENGTH: usize = 256 * 1024;
 /// After this long, a transfer no longer counts towards `MAX_TRANSFER_LENGTH`.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(2);
+/// Every listed relay knows all enrolled ones, apart from faults, so only this many are asked for them.
+const ENROLLMENT_SOURCE_COUNT: usize = 3;
 const MAX_LINK_COUNT: usize = 1 << 18;
 
 /// What one relay answered. Relays are not trusted, so this is for monitoring only.
 #[derive(Clone, Debug)]
 pub struct RelayReport {
-    /// The relay's entry in the manifest.
+    /// The relay's entry in the manifest, or in its enrollment.
     pub entry: RelayEntry,
+    /// The record of an enrolled relay.
+    pub enrollment: Option<Delegated<Enrollment>>,
     /// The combined status of the workers that answered, or `None` if none did.
     pub status: Option<RelayStatus>,
     /// Why the relay refused the administrator.
@@ -57,27 +61,41 @@ pub(super) struct ProbeFinished;
 
 impl QueuedEvent for ProbeFinished {}
 
-pub(super) fn list_relays(trust: &Trust) -> Vec<RelayEntry> {
-    trust.manifest().map(|manifest| manifest.relays.clone()).unwrap_or_default()
+/// Whom a probe asks, and whether it pushes the manifest.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum ProbeKind {
+    /// It includes the enrolled relays that the listed ones report.
+    RelayStatus,
+    RelayPush,
+    DistributorStatus,
+    DistributorPush,
 }
 
-pub(super) fn list_distributors(trust: &Trust) -> Vec<RelayEntry> {
-    let convert_entry = |entry: &DistributorEntry| RelayEntry {
-        alternatives: entry.alternatives.clone(),
-        ..RelayEntry::new(entry.contact, entry.signing_key, String::new())
-    };
-    trust.list_distributors().map(convert_entry).collect()
+impl ProbeKind {
+    pub fn list_nodes(self, trust: &Trust) -> Vec<RelayEntry> {
+        let convert_entry = |entry: &DistributorEntry| RelayEntry {
+            alternatives: entry.alternatives.clone(),
+            ..RelayEntry::new(entry.contact, entry.signing_key, String::new())
+        };
+        match self {
+            Self::RelayStatus => trust.iterate_viewer_relays().cloned().collect(),
+            Self::RelayPush => trust.manifest().map(|manifest| manifest.relays.clone()).unwrap_or_default(),
+            Self::DistributorStatus | Self::DistributorPush => trust.list_distributors().map(convert_entry).collect(),
+        }
+    }
+
+    fn is_push(self) -> bool {
+        matches!(self, Self::RelayPush | Self::DistributorPush)
+    }
 }
 
 /// What a [`RelayProbe`] does.
 pub(super) struct ProbeConfig {
-    /// [`list_relays`] or [`list_distributors`].
-    pub list_nodes: fn(&Trust) -> Vec<RelayEntry>,
+    pub kind: ProbeKind,
     pub trust: Trust,
     pub signer: Signer,
     /// The stream that relays report on.
     pub stream: StreamId,
-    pub is_pushing: bool,
     /// The probe finishes after this long without progress.
     pub timeout: Duration,
 }
@@ -106,6 +124,8 @@ pub(super) struct RelayProbe {
     /// The start of each transfer of the manifest that is under way.
     transfers: BTreeMap<LinkId, Instant>,
     reports: BTreeMap<ExchangeKey, RelayReport>,
+    /// The links on which it has asked for enrolled relays.
+    enrollment_sources: Vec<LinkId>,
     /// When the probe finishes without further progress, or `None` once it has finished.
     deadline: Option<Instant>,
     event: Option<ProbeFinished>,
@@ -123,6 +143,7 @@ impl RelayProbe {
             queries: BTreeMap::new(),
             transfers: BTreeMap::new(),
             reports: BTreeMap::new(),
+            enrollment_sources: Vec::new(),
             deadline: Some(now.instant + config.timeout),
             event: None,
             is_stopping: false,
@@ -138,9 +159,11 @@ impl RelayProbe {
         &self.config.trust
     }
 
-    /// Returns the answers so far, in the order of the manifest.
+    /// Returns the answers so far, in the order of the manifest, with the enrolled relays last.
     pub fn list_reports(&self) -> Vec<RelayReport> {
-        (self.config.list_nodes)(self.trust())
+        self.config
+            .kind
+            .list_nodes(self.trust())
             .iter()
             .filter_map(|relay| self.reports.get(&relay.contact.key).cloned())
             .collect()
@@ -149,11 +172,12 @@ impl RelayProbe {
     /// Makes the reports and queries match the relays of the manifest.
     fn update_targets(&mut self) {
         let mut previous_reports = std::mem::take(&mut self.reports);
-        for entry in (self.config.list_nodes)(self.trust()) {
+        for entry in self.config.kind.list_nodes(self.trust()) {
             let relay = entry.contact.key;
             let report = previous_reports.remove(&relay).filter(|report| report.entry == entry).unwrap_or_else(|| {
                 self.waiting_targets.push_back(Target { relay, worker_index: 0 });
-                RelayReport { entry, status: None, refusal: None, viewers: ViewerSample::default() }
+                let enrollment = self.config.trust.enrolled_relays().find_record(&entry.signing_key).cloned();
+                RelayReport { entry, enrollment, status: None, refusal: None, viewers: ViewerSample::default() }
             });
             self.reports.insert(relay, report);
         }
@@ -192,6 +216,15 @@ impl RelayProbe {
                 let ProbeConfig { trust, signer, stream, .. } = &self.config;
                 let admission = Admission::Credential(signer.credential.clone());
                 self.endpoint.send_hello(link, *stream, trust, admission, &signer.identity);
+                let is_listed = self.reports.get(&target.relay).is_some_and(|report| report.enrollment.is_none());
+                if self.config.kind == ProbeKind::RelayStatus
+                    && is_listed
+                    && target.worker_index == 0
+                    && self.enrollment_sources.len() < ENROLLMENT_SOURCE_COUNT
+                {
+                    self.enrollment_sources.push(link);
+                    self.endpoint.send(link, &Message::EnrolledRelayRequest);
+                }
             }
             Event::Message { payload, .. } => {
                 if let Some(message) = self.endpoint.decode_message(&payload) {
@@ -213,17 +246,17 @@ impl RelayProbe {
         match message {
             // A relay's newer manifest follows its welcome, and may list relays that must be asked too.
             Message::Welcome { manifest }
-                if self.config.is_pushing || manifest.version <= self.trust().manifest_version() =>
+                if self.config.kind.is_push() || manifest.version <= self.trust().manifest_version() =>
             {
                 self.endpoint.send(link, &self.status_request);
             }
-            Message::Manifest(manifest) if !self.config.is_pushing => {
+            Message::Manifest(manifest) if !self.config.kind.is_push() => {
                 if self.config.trust.update_manifest(manifest, now.wall) == Ok(true) {
                     self.update_targets();
                 }
                 self.endpoint.send(link, &self.status_request);
             }
-            Message::Status { status, .. } if self.config.is_pushing => {
+            Message::Status { status, .. } if self.config.kind.is_push() => {
                 self.handle_push_status(now.instant, link, target, *status)
             }
             Message::Status { status, viewers } => {
@@ -235,6 +268,12 @@ impl RelayProbe {
                     self.waiting_targets.extend(workers);
                 }
                 self.finish_query(now.instant, target);
+            }
+            Message::EnrolledRelays { records, .. } if self.enrollment_sources.contains(&link) => {
+                let known_records = self.trust().enrolled_relays().records().to_vec();
+                if self.config.trust.set_enrolled_relays(known_records.into_iter().chain(records), now.wall) {
+                    self.update_targets();
+                }
             }
             Message::Refusal { refusal, .. } => {
                 self.reports.entry(target.relay).and_modify(|report| report.refusal = Some(refusal));
@@ -339,7 +378,7 @@ impl Driven for RelayProbe {
     }
 
     fn adopt_trust(&mut self, _now: Now, trust: &Trust) {
-        if !self.config.is_pushing && self.config.trust.merge(trust) {
+        if !self.config.kind.is_push() && self.config.trust.merge(trust) {
             self.update_targets();
         }
     }

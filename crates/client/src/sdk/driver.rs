@@ -327,7 +327,9 @@ impl<N: Driven<Event: QueuedEvent> + 'static> Runner<N> {
         let mut state = self.node.lock_state();
         let trust = state.node.node_mut().get_trust();
         let mut published = self.shared.trust.lock().unwrap_or_else(PoisonError::into_inner);
-        if published.as_ref().map(Trust::manifest_id) != trust.map(Trust::manifest_id) {
+        if published.as_ref().map(Trust::manifest_id) != trust.map(Trust::manifest_id)
+            || published.as_ref().map(Trust::enrolled_relays) != trust.map(Trust::enrolled_relays)
+        {
             *published = trust.cloned();
             trust.iter().for_each(|trust| self.tunnels.update_directory(trust));
             if let (Some(port_rotation), Some(trust)) = (&mut self.port_rotation, trust) {

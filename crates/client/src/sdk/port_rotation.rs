@@ -65,7 +65,7 @@ impl PortRotation {
     /// Takes the addresses of the nodes from the manifest of `trust`.
     pub fn update_directory(&mut self, trust: &Trust) {
         let Some(manifest) = trust.manifest() else { return };
-        let relay_contacts = manifest.relays.iter().flat_map(Reachable::list_contacts);
+        let relay_contacts = trust.iterate_viewer_relays().flat_map(Reachable::list_contacts);
         self.peer_indices = relay_contacts.map(|contact| (contact.address, RELAYS_INDEX)).collect();
         for (node, index) in manifest.roster.iter().zip(RELAYS_INDEX + 1..) {
             self.peer_indices.extend(node.list_contacts().map(|contact| (contact.address, index)));

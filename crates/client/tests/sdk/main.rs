@@ -9,6 +9,7 @@ mod cluster;
 mod delivery;
 mod drain;
 mod driver;
+mod enrollment;
 mod flood;
 mod full_relays;
 mod hostile_relay;

@@ -508,8 +508,7 @@ fn list_candidates(config: &RelayConfig, stream: &StreamId) -> Vec<Candidate> {
     let key = config.identity.public().exchange;
     let sibling = (steering % config.worker_count != config.worker_index)
         .then_some(Contact { address: config.local_address, key });
-    let parents =
-        config.trust.manifest().map(|manifest| tree::list_parents(manifest, stream, &key)).unwrap_or_default();
+    let parents = tree::select_parents(&config.trust, stream, &key);
     let parents = parents.into_iter().flat_map(|relay| Candidate::from_relay(relay, steering));
     sibling.map(|contact| Candidate { contact, steering, zone: None }).into_iter().chain(parents).collect()
 }

@@ -1,9 +1,9 @@
 //! Samples the loads of other relays with link handshakes, which also shows how many of them are reachable.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use blindrelay_proto::{Contact, Entropy, ExchangeKey, Instant, Reachable};
+use blindrelay_proto::{Contact, Entropy, ExchangeKey, Instant, Reachable, RelayEntry};
 use blindrelay_transport::{Endpoint, Event, LinkId};
 
 use super::balance::{CRITICAL_LOAD, WorkerLoad};
@@ -41,14 +41,31 @@ pub struct Survey {
     entropy: Entropy,
     /// The relays that have not had their turn: those of other zones, and those of the own zone.
     queues: [Vec<Vec<Contact>>; 2],
+    /// The relays that have just enrolled. Viewers can move there once they have a sample.
+    new_relays: BTreeSet<ExchangeKey>,
     probes: VecDeque<Probe>,
     samples: BTreeMap<ExchangeKey, Sample>,
     update_count: u64,
 }
 
+/// Iterates over the other relays, listed or enrolled, each with whether it is in the own zone.
+fn iterate_other_relays(config: &RelayConfig) -> impl Iterator<Item = (&RelayEntry, bool)> {
+    let own_key = config.identity.public().exchange;
+    let own_zone = config.trust.iterate_viewer_relays().find(|it| it.contact.key == own_key).map(|it| &it.zone);
+    let others = config.trust.iterate_viewer_relays().filter(move |relay| relay.contact.key != own_key);
+    others.map(move |relay| (relay, Some(&relay.zone) == own_zone))
+}
+
 impl Survey {
     pub fn new(entropy: Entropy) -> Self {
-        Self { entropy, queues: Default::default(), probes: VecDeque::new(), samples: BTreeMap::new(), update_count: 0 }
+        Self {
+            entropy,
+            queues: Default::default(),
+            new_relays: BTreeSet::new(),
+            probes: VecDeque::new(),
+            samples: BTreeMap::new(),
+            update_count: 0,
+        }
     }
 
     pub fn samples(&self) -> &BTreeMap<ExchangeKey, Sample> {
@@ -59,22 +76,34 @@ impl Survey {
     /// Returns false if the manifest has no such relay.
     fn start_probe(&mut self, now: Instant, is_local: bool, config: &RelayConfig, endpoint: &mut Endpoint) -> bool {
         let queue = &mut self.queues[usize::from(is_local)];
-        if let Some(manifest) = config.trust.manifest().filter(|_| queue.is_empty()) {
-            let own_key = config.identity.public().exchange;
-            let own_zone = manifest.relays.iter().find(|relay| relay.contact.key == own_key).map(|relay| &relay.zone);
-            let others = manifest.relays.iter().filter(|relay| relay.contact.key != own_key);
-            queue.extend(
-                others
-                    .filter(|relay| (Some(&relay.zone) == own_zone) == is_local)
-                    .map(|relay| relay.list_contacts().collect()),
-            );
+        if queue.is_empty() {
+            let relays = iterate_other_relays(config).filter(|(_, is_in_zone)| *is_in_zone == is_local);
+            queue.extend(relays.map(|(relay, _)| relay.list_contacts().collect()));
             self.entropy.shuffle(queue);
         }
         let Some(contacts) = queue.pop() else { return false };
+        self.connect_probe(now, &contacts, is_local, endpoint);
+        true
+    }
+
+    fn connect_probe(&mut self, now: Instant, contacts: &[Contact], is_local: bool, endpoint: &mut Endpoint) {
         let [steering] = self.entropy.generate_array();
         let links = contacts.iter().map(|contact| endpoint.connect(now, *contact, steering)).collect();
         self.probes.push_back(Probe { key: contacts[0].key, is_local, links, deadline: now + PROBE_TIMEOUT });
-        true
+    }
+
+    /// Makes [`probe_new_relays`](Self::probe_new_relays) sample the relay with `key`.
+    pub fn add_new_relay(&mut self, key: ExchangeKey) {
+        self.new_relays.insert(key);
+    }
+
+    pub fn probe_new_relays(&mut self, now: Instant, config: &RelayConfig, endpoint: &mut Endpoint) {
+        let keys = std::mem::take(&mut self.new_relays);
+        if !keys.is_empty() {
+            for (relay, is_local) in iterate_other_relays(config).filter(|(it, _)| keys.contains(&it.contact.key)) {
+                self.connect_probe(now, &Vec::from_iter(relay.list_contacts()), is_local, endpoint);
+            }
+        }
     }
 
     /// Records the answer that `event` may be. Returns whether it belongs to a probe.
@@ -88,10 +117,10 @@ impl Survey {
         true
     }
 
-    /// Drops the samples of relays that the manifest of `config` does not list, their probes, and outdated queue entries.
+    /// Drops the samples of relays that are neither listed nor enrolled, their probes, and outdated queue entries.
     pub fn drop_unlisted_relays(&mut self, config: &RelayConfig, endpoint: &mut Endpoint) {
-        let relays = config.trust.manifest().into_iter().flat_map(|manifest| &manifest.relays);
-        let relays: BTreeMap<_, _> = relays.map(|relay| (relay.contact.key, relay)).collect();
+        let relays: BTreeMap<_, _> =
+            config.trust.iterate_viewer_relays().map(|relay| (relay.contact.key, relay)).collect();
         self.samples.retain(|key, _| relays.contains_key(key));
         self.probes.retain(|probe| {
             let is_listed = relays.contains_key(&probe.key);
@@ -107,9 +136,11 @@ impl Survey {
         }
     }
 
-    /// Returns how many other relays were probed recently, and how many of those did not answer.
-    pub fn count_probed_relays(&self) -> (usize, usize) {
-        (self.samples.len(), self.samples.values().filter(|sample| sample.load.is_none()).count())
+    /// Returns how many other relays of the manifest were probed recently, and how many of those did not answer.
+    pub fn count_probed_relays(&self, config: &RelayConfig) -> (usize, usize) {
+        let listed_relays = config.trust.manifest().into_iter().flat_map(|manifest| &manifest.relays);
+        let samples = listed_relays.filter_map(|relay| self.samples.get(&relay.contact.key));
+        (samples.clone().count(), samples.filter(|sample| sample.load.is_none()).count())
     }
 
     /// Ends the probes that have timed out, drops old samples, and starts the probes of one update.
@@ -119,7 +150,7 @@ impl Survey {
         }
         self.samples.retain(|_, sample| now < sample.time + SAMPLE_LIFETIME);
         self.update_count += 1;
-        let (update_count, (probed_count, unreachable_count)) = (self.update_count, self.count_probed_relays());
+        let (update_count, (probed_count, unreachable_count)) = (self.update_count, self.count_probed_relays(config));
         let is_isolated = probed_count > 0 && unreachable_count == probed_count;
         let mut start_probe = |is_local| self.start_probe(now, is_local, config, endpoint);
         if load.stated > CRITICAL_LOAD {

@@ -28,12 +28,13 @@ impl RelayNode {
         }
         let binding = self.endpoint.get_channel_binding(link).ok_or(TrustError::Unauthorized)?;
         let grant = Grant::verify(hello, &binding, &self.config.trust, now.wall)?;
+        self.check_enrollment_rules(now, link, &grant, &hello.admission)?;
         let role = grant.role;
         let stream = match role {
             PeerRole::Reporter | PeerRole::Source | PeerRole::Transit => StreamKey::Line(hello.stream),
             _ => StreamKey::Broadcast(hello.stream),
         };
-        if role == PeerRole::Administrator {
+        if !role.has_stream() {
             self.endpoint.set_authorized(link);
         } else {
             self.prepare_stream(now, stream, &grant)?;
@@ -44,6 +45,7 @@ impl RelayNode {
         }
         tracing::debug!(link = link.0, ?role, "admitted a peer");
         self.peers.insert(link, Peer { stream, key_streams: Vec::new(), grant, message_limit: RateLimit::default() });
+        self.track_enrollment_peer(link, &grant);
         *self.link_counts.entry((grant.key, stream)).or_default() += 1;
         if role == PeerRole::Viewer {
             self.viewer_count += 1;
@@ -54,7 +56,7 @@ impl RelayNode {
             self.endpoint.send(link, &Message::create_refusal(Refusal::Draining));
         }
         self.update_stream(now, stream, |service, context| match service {
-            _ if role == PeerRole::Administrator => {}
+            _ if !role.has_stream() => {}
             Service::Broadcast(broadcast) if role == PeerRole::Viewer => {
                 broadcast.add_viewer(context, link, hello.viewer_id)
             }
@@ -128,6 +130,7 @@ impl RelayNode {
     pub(super) fn remove_peer(&mut self, now: Now, link: LinkId) {
         let Some(peer) = self.peers.remove(&link) else { return };
         tracing::debug!(?link, role = ?peer.grant.role, "a peer was removed");
+        self.forget_enrollment_peer(now, link, &peer.grant);
         if peer.grant.role == PeerRole::Viewer {
             self.viewer_count -= 1;
             self.worker_availability.release_viewer_slot();

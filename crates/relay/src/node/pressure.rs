@@ -204,7 +204,9 @@ impl RelayNode {
             .chain(newer_peers)
             .filter(|(link, peer)| peer.grant.role == PeerRole::Viewer && is_affected(**link));
         let links: Vec<LinkId> = viewers.take(plan.viewer_count).map(|(link, _)| *link).collect();
-        for (link, target) in links.into_iter().zip(plan.targets.iter().cycle()) {
+        let targets = plan.targets.iter().cycle().skip(self.enrollment.redirect_count % plan.targets.len());
+        for (link, target) in links.into_iter().zip(targets) {
+            self.introduce_target(link, target);
             self.endpoint.send(link, &Message::Redirect { target: *target, max_load: plan.max_load });
             self.endpoint.counters_mut().increment("viewer_redirected");
             self.last_redirected = link;

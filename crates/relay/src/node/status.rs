@@ -58,7 +58,7 @@ impl RelayNode {
     }
 
     pub(super) fn get_status(&self, now: Instant, channel: StreamId) -> RelayStatus {
-        let (probed_count, unreachable_count) = self.capacity.survey.count_probed_relays();
+        let (probed_count, unreachable_count) = self.capacity.survey.count_probed_relays(&self.config);
         let mut status = RelayStatus {
             probed_relay_count: probed_count as u32,
             unreachable_relay_count: unreachable_count as u32,

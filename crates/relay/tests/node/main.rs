@@ -1,5 +1,6 @@
 //! One relay worker and its peers, on virtual time.
 
+mod enrollment;
 mod hostile_relay;
 mod joins;
 mod keyframe_requests;

@@ -33,6 +33,7 @@ fn invalid_credentials_are_refused_with_the_cause() {
         (Signer { credential, identity: stranger, channel_secret: None }, TrustError::InvalidSignature),
         (cluster.organization.create_signer(Role::Administrator, UnixTime(1)), TrustError::Expired),
         (cluster.organization.create_signer(Role::Reporter, NEVER), TrustError::Unauthorized),
+        (cluster.organization.create_signer(Role::Enrollment { max_relay_count: 1 }, NEVER), TrustError::Unauthorized),
     ] {
         cluster.replace_admin(signer);
         expect_refusal(&mut cluster, error);

@@ -55,10 +55,10 @@ pub struct GatewayReport {
     pub state: GatewayState,
 }
 
-/// Checks every gateway in the manifest of `trust`, each for at most `timeout`. It needs a Tokio runtime with I/O and timers.
+/// Checks every gateway of the manifest and the enrolled relays of `trust`, each for at most `timeout`. It needs a Tokio runtime with I/O and timers.
 pub async fn probe_gateways(trust: &Trust, timeout: Duration) -> Vec<GatewayReport> {
     let Some(manifest) = trust.manifest() else { return Vec::new() };
-    let relays = manifest.relays.iter().map(|node| (node.contact.address, merge_pins(node.list_gateways())));
+    let relays = trust.iterate_viewer_relays().map(|node| (node.contact.address, merge_pins(node.list_gateways())));
     let other_nodes = manifest
         .roster
         .iter()

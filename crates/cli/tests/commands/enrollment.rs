@@ -1,0 +1,76 @@
+//! `credential create enrollment` and `relay --enroll`.
+
+use serde_json::Value;
+
+use crate::support::{Cluster, Port, Process, Workspace, fetch_path, wait_until};
+
+/// Returns a directory with the two files that an enrolled relay needs.
+fn create_host(cluster: &Cluster) -> Workspace {
+    let host = Workspace::new();
+    ["manifest", "enrollment.key"].into_iter().for_each(|name| host.write_file(name, cluster.read_file(name)));
+    host
+}
+
+fn start_relay(host: &Workspace, port: &Port) -> Process {
+    host.spawn_process(&format!("relay --enroll enrollment.key --advertise 127.0.0.1:{} --threads 2", port.number))
+}
+
+fn list_enrolled_nodes(status: &Value) -> Vec<&Value> {
+    status["nodes"].as_array().unwrap().iter().filter(|node| node["role"] == "enrolled").collect()
+}
+
+#[test]
+fn relay_enrolls_takes_viewers_frees_its_slot_and_exits_at_a_revocation() {
+    let mut cluster = Cluster::create(1, 1);
+    // Three viewers are more than the load at which a relay asks them to move.
+    cluster.start_nodes("--max-viewers 3 --threads 2");
+    cluster.run_command("credential create enrollment --max-relays 1");
+    let _publisher = cluster.start_publisher("");
+    let viewers = ["ada", "ben", "cy"].map(|name| cluster.start_viewer(name, ""));
+    viewers.iter().for_each(Process::wait_for_frames);
+
+    let (host, ports) = (create_host(&cluster), [Port::reserve(), Port::reserve()]);
+    let mut first = start_relay(&host, &ports[0]);
+    let has_viewers = |node: &&Value| node["viewer_count"].as_u64() > Some(0);
+    cluster.wait_for_status(|status| status["healthy"] == true && list_enrolled_nodes(status).iter().any(has_viewers));
+    viewers.iter().for_each(Process::wait_for_frames);
+
+    cluster.run_command("credential create monitor");
+    let follower = cluster.spawn_process("manifest follow --prometheus-targets targets.json --credential monitor.key");
+    follower.wait_for_stderr("targets.json");
+    let has_target = |port: &Port| cluster.read_file("targets.json").contains(&format!(":{}", port.number));
+    wait_until(|| has_target(&ports[0]), || follower.get_stderr());
+
+    let mut second = start_relay(&host, &ports[1]);
+    second.wait_for_state("enrollment_full");
+    first.terminate();
+    wait_until(|| fetch_path(ports[1].number, "/health").0 == 200, || second.get_stderr());
+    wait_until(|| has_target(&ports[1]) && !has_target(&ports[0]), || follower.get_stderr());
+
+    let outdated_host = create_host(&cluster);
+    cluster.run_command("credential revoke enrollment");
+    cluster.run_command("manifest push");
+    second.assert_exit(4);
+    start_relay(&outdated_host, &ports[0]).assert_exit(4);
+    cluster.wait_for_status(|status| status["healthy"] == true && list_enrolled_nodes(status).is_empty());
+    viewers.iter().for_each(Process::wait_for_frames);
+}
+
+#[test]
+fn invalid_enrollment_options_are_refused_with_the_cause() {
+    let cluster = Cluster::create(1, 1);
+    cluster.assert_failure("credential create enrollment", 2, "needs --max-relays");
+    cluster.assert_failure("credential create monitor --max-relays 2", 2, "applies only to an enrollment");
+    cluster.run_command("credential create enrollment --max-relays 2");
+    let long_urls = format!(" --advertise wss://127.0.0.1/{}", "a".repeat(250)).repeat(3);
+    for (arguments, expected_cause) in [
+        ("enrollment.key".to_owned(), "--advertise"),
+        ("enrollment.key --advertise 0.0.0.0:7400".to_owned(), "is not a unicast IP address"),
+        ("enrollment.key --advertise wss://127.0.0.1/".to_owned(), "needs a UDP address"),
+        (format!("enrollment.key --advertise 127.0.0.1:7400{long_urls}"), "exceed 768 bytes"),
+        (format!("enrollment.key --advertise {}", cluster.roster[0].address), "to another node"),
+        ("reporter.key --advertise 127.0.0.1:7400".to_owned(), "this command needs enrollment"),
+    ] {
+        cluster.assert_failure(&format!("relay --enroll {arguments}"), 2, expected_cause);
+    }
+}
