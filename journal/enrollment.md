@@ -1,0 +1,45 @@
+# Enrolled relays
+
+**Problem.** Each new relay needed the offline key and a push. Listing spare relays in advance worked badly: with 40 of 43 off, `status` failed, and a browser's join took up to 5.3 s.
+A credential that adds relays lies on every such host and in every cloud's user data, so it will be stolen. A call's relay sees a source's address, so the thief must get no call.
+
+## Where the list lives
+
+| Option | Outcome |
+| --- | --- |
+| An online key that signs manifests, or a second list inside the manifest | Rejected on paper. Every client reads the manifest, so each use of it would need a filter, and one missed filter leaks a source's address. Each change would reach every client and disk, and two signers fork |
+| Signed leases that relays gossip | Rejected on paper. A lease of seconds needs synchronized wall clocks, which nothing else does. A thief can backdate a lease to displace honest relays |
+| The roster | Rejected on paper. It would give one exact count, but it has only max-registers, relays would become its clients, and it would have to admit the stolen credential |
+| A link from the enrolled relay to every listed one, which lists it while the link is heard | Chosen. Nothing is stored, and no clock is compared. It costs a ping twice a second for each pair |
+
+The list is a separate field of `Trust`, which is never stored, merged or encoded with the manifests. Ranking, tickets, invites and manifest searches read only the manifest, so they
+needed no change. Only `ViewerNode` handles the message, so a hostile relay cannot give a call party an enrolled relay either.
+
+## How viewers get there
+
+A list on the site or in a datagram would let joiners start at enrolled relays. But every copy is outdated for some seconds, in which dead entries slow joins. So joins start at
+listed relays, and the existing balancing moves them on. The price is that listed relays bound the rate of joins, at 6 to 12% of their viewers twice a second.
+
+A viewer gets the one record that precedes a redirect, and a sample of eight for failovers, about 2.5 kB. It verifies each, so an enrolled relay cannot pass viewers on to a revoked one.
+The balancer's plans always started at their first target, which would fill 40 new relays one after another; enrolled targets take turns.
+
+## The count
+
+Each listed relay admits the first relays of a credential, up to its count, so a thief cannot displace a running one. Relays that start together would split the slots differently at each,
+so a relay asks one listed relay first, the same for all. A thief can ignore that order and show each listed relay other relays, but none of them, and no viewer, ever knows more than the count.
+
+A relay withdraws if more refuse than accept it, which repairs the split after a listed relay's restart. The first version counted refusals from before the withdrawal, and a waiting relay then never got a free slot.
+
+## What a thief tries
+
+| Attempt | Defence |
+| --- | --- |
+| Ask whether a reporter is listening, or carry a call | Only keys of the manifest are admitted for that. As a child it may name a line's ID, but gets an empty broadcast of that ID |
+| Become a parent from below: relays take a stream, and send hellos, to a child that announces it while their own sources fail | An enrolled child's announcement is dropped |
+| Use a listed relay's address with its own gateway, or a key with the same first four bytes, which name a relay in resumption tokens | Such a record is invalid |
+| Fill a worker's streams, which lines share | Enrolled relays get 4,096 links at a worker, a quarter of its streams |
+| Register and leave in a loop | 50 registrations a second, and viewers get a new sample at most every 3 s |
+| Replay an honest relay's record to keep it listed after its death | The hello needs the relay's own key |
+| Ask the roster about publishers | The roster refuses the role. It had admitted every role but the reporter's |
+
+What remains is in the [threat model](../docs/threat-model.md): the thief sees subscribers' addresses, and is a hostile relay to them.
