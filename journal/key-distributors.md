@@ -57,7 +57,6 @@ In the first implementation, a ticket was expanded with the key stream's ID inst
 - A key update still goes whole to every zone. Trees for each zone are not built, so a million viewers with heavy removals remain out of reach.
 - A joiner cannot tell a dead distributor from a relay that withholds its key stream, so it may also change its relay.
 - A crashed device's session at an external distributor does not expire by silence, so that subscriber's later joins wait for a keyframe.
-- No test measures the 3 s after which offers to a revoked distributor end. A test with real processes shows that they end.
 - At `8b0b940`, `sim --random 1 --seed 1000000005070` has 12 s without a frame after both relays have altered and dropped control messages.
   On 20 other seeds, that schedule has one gap of 15 s, and without the distributor one of 5 s. The cause is not known.
 - The model lacks the lease mode without distributors, and the embedded distributor's view at the draw.

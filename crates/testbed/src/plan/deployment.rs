@@ -128,6 +128,14 @@ impl Deployment {
         Self { topology, trust, administrator, secret, organization }
     }
 
+    /// Returns the trust with the next manifest, which revokes `member`.
+    pub fn create_revocation(&self, member: Member) -> Trust {
+        let revoked = vec![self.derive_identity(member).public().signing];
+        let manifest = Manifest { version: 2, revoked, ..self.get_manifest().clone() };
+        Trust::with_manifest(self.organization.public().signing, Signed::new(manifest, &self.organization), UnixTime(0))
+            .expect("the organization has just signed the manifest")
+    }
+
     fn get_manifest(&self) -> &Manifest {
         self.trust.manifest().expect("the deployment's trust has a manifest")
     }

@@ -1,6 +1,7 @@
 //! Titles, captions, questions and the audience's totals, through real relays and distributors.
 
 mod network;
+mod offers;
 mod questions;
 
 use std::time::Duration;

@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use blindrelay_client::node::audience::{AskError, BroadcastInfo, QuestionState};
 use blindrelay_client::node::{
     DistributorConfig, DistributorNode, PublisherConfig, PublisherNode, ViewerConfig, ViewerEvent, ViewerNode,
 };
+use blindrelay_e2ee::audit::KeyLog;
 use blindrelay_e2ee::{Frame, OutgoingFrame};
 use blindrelay_proto::{Entropy, Instant, Node, Now, Outbox, Signer, Track, UnixTime};
 use blindrelay_relay::{RelayConfig, RelayNode};
@@ -51,6 +53,10 @@ pub struct Network {
     pub tracks: Vec<Track>,
     /// The viewer whose process does not run.
     pub stopped_viewer: Option<usize>,
+    /// The pairs of ports between which no datagram passes.
+    cut_paths: Vec<[u16; 2]>,
+    /// Gets the secrets of the distributors that start later.
+    pub distributor_log: Option<Arc<dyn KeyLog>>,
     publisher_port: u16,
     relays: Vec<RelayNode>,
     distributors: Vec<DistributorNode>,
@@ -95,6 +101,8 @@ impl Network {
             viewers: Vec::new(),
             tracks: Vec::new(),
             stopped_viewer: None,
+            cut_paths: Vec::new(),
+            distributor_log: None,
             publisher_port: FIRST_PUBLISHER_PORT,
             relays,
             distributors: Vec::new(),
@@ -125,7 +133,10 @@ impl Network {
     pub fn restart_distributors(&mut self) {
         let create_distributor = |index| {
             let (signer, trust) = (self.deployment.issue_distributor(index), self.deployment.trust.clone());
-            DistributorNode::new(DistributorConfig { signer, trust, audit: None }, self.entropy.fork())
+            DistributorNode::new(
+                DistributorConfig { signer, trust, audit: self.distributor_log.clone() },
+                self.entropy.fork(),
+            )
         };
         self.distributors = (0..self.deployment.topology.distributors.len() as u32).map(create_distributor).collect();
     }
@@ -152,6 +163,21 @@ impl Network {
     pub fn remove_subscriber(&mut self, subscriber: u32) {
         let (channel, subscriber) = (self.deployment.get_channel(0), self.deployment.get_subscriber(subscriber));
         self.administrator.start_removal(self.now, channel, vec![subscriber]);
+    }
+
+    /// Leaves the first distributor only its path to the publisher, so that it cannot learn of its revocation.
+    pub fn isolate_distributor(&mut self) {
+        self.cut_paths.extend((1..=ADMINISTRATOR_PORT).map(|port| [port, FIRST_DISTRIBUTOR_PORT]));
+    }
+
+    pub fn cut_publisher_from_roster(&mut self) {
+        self.cut_paths.push([self.publisher_port, ROSTER_PORT]);
+    }
+
+    /// Sends the revocation of the first distributor to the roster, and to no relay.
+    pub fn revoke_distributor(&mut self) {
+        self.administrator.merge_trust(self.now, &self.deployment.create_revocation(Member::Distributor(0)));
+        self.administrator.start_push(self.now);
     }
 
     pub fn ask_question(&mut self, viewer_index: usize, text: &str) -> Result<(), AskError> {
@@ -229,6 +255,10 @@ impl Network {
             let mut outbox = Outbox::default();
             node.advance(self.now, &mut outbox);
             for transmit in outbox.iter() {
+                let ports = [port, transmit.destination.port()];
+                if self.cut_paths.iter().any(|path| ports.iter().all(|port| path.contains(port))) {
+                    continue;
+                }
                 let queue = self.in_flight.entry(transmit.destination.port()).or_default();
                 queue.extend(transmit.datagrams().map(|datagram| (port, datagram.to_vec())));
             }
