@@ -20,3 +20,6 @@
 The count is exact without trials, and with at most 256 links at each worker. The hashes are salted with the request's time, which must be within 5 minutes of the relay's clock, so a monitor can recognize an anonymous viewer for at most 10 minutes. That is a little more than the counts disclosed. With a clock further off, `status` counts links as before.
 
 **Test.** `status_counts_a_viewer_once_while_it_tries_other_relays`. With real processes, the greatest count of 10 viewers was 10 in three runs of three.
+
+**Crashed viewers** count until their link's idle timeout of 5 s, so a tester who restarted one three times within a second saw 4. No fix is possible at that scale: a crash
+is only silence, and a viewer on a link with bursts of loss is silent for as long. The manual now defines the count by that timeout.
