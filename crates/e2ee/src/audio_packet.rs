@@ -18,8 +18,9 @@ const MAX_SHARED_LENGTH: usize = 2048;
 const MAX_OVERHEAD: usize = 160;
 /// It ends a payload that is shorter than its slot, and zeros follow.
 const PADDING_MARKER: u8 = 0x80;
-/// The echo and the age are rounded up to this unit, so that each usually has one byte.
-const TIME_UNIT_MS: u64 = 16;
+/// The echo and the age are rounded up to these units, so that each usually has one byte.
+const ECHO_UNIT_MS: i64 = 16;
+const AGE_UNIT_MS: u64 = 2;
 /// Every Opus frame lasts a multiple of this, which gives such times a shorter encoding.
 const PRESENTATION_UNIT_US: u64 = 2500;
 const MARK_FLAG: usize = 1;
@@ -95,12 +96,12 @@ impl OpenAudioPacket {
             | (usize::from(first.description.presentation_time_us.is_some()) * TIME_FLAG)
             | (usize::from(!mark.is_empty()) * MARK_FLAG);
         // The echo of an earlier timestamp is true as well. 0 stays the absence of an echo.
-        let echo = match trailer.echo_offset_ms.div_euclid(TIME_UNIT_MS as i64) + 1 {
+        let echo = match trailer.echo_offset_ms.div_euclid(ECHO_UNIT_MS) + 1 {
             _ if trailer.echo_offset_ms == 0 => 0,
             0 => 1,
             echo => echo,
         };
-        let age = (now - self.start).as_micros().div_ceil(u128::from(TIME_UNIT_MS) * 1000) as u64;
+        let age = (now - self.start).as_micros().div_ceil(u128::from(AGE_UNIT_MS) * 1000) as u64;
         let mut plaintext = codec::encode(&(self.frames.iter().rev().fold(1, add_bit), flags, echo, age));
         plaintext.extend(mark);
         plaintext.extend_from_slice(parameters);
@@ -132,7 +133,7 @@ impl AudioPacket {
     pub fn decode(plaintext: &Bytes) -> Option<Self> {
         let ((short_bits, flags, echo, age), bytes) = codec::decode_prefix::<(u8, usize, i32, u16)>(plaintext).ok()?;
         let frame_count = short_bits.checked_ilog2().filter(|count| *count > 0)? as usize;
-        let echo_offset_ms = i64::from(echo) * TIME_UNIT_MS as i64;
+        let echo_offset_ms = i64::from(echo) * ECHO_UNIT_MS;
         let (trailer, bytes) = match flags & MARK_FLAG {
             0 => (Trailer { echo_offset_ms, ..Trailer::default() }, bytes),
             _ => Trailer::decode_mark(echo_offset_ms, bytes),
@@ -156,7 +157,7 @@ impl AudioPacket {
             Some((frame, FrameDescription { presentation_time_us: times_us[index], codec_parameters }))
         };
         let frames = (0..frame_count).map(decode_frame).collect::<Option<_>>()?;
-        let age = Duration::from_millis(u64::from(age) * TIME_UNIT_MS);
+        let age = Duration::from_millis(u64::from(age) * AGE_UNIT_MS);
         (!trailer.is_segment).then_some(Self { frames, trailer, age })
     }
 }
@@ -193,7 +194,7 @@ mod tests {
                 );
                 assert_eq!(
                     (packet.trailer, packet.age.as_millis()),
-                    (Trailer { echo_offset_ms: expected_ms, ..trailer }, 32)
+                    (Trailer { echo_offset_ms: expected_ms, ..trailer }, 20)
                 );
             }
         }

@@ -13,8 +13,10 @@ const WIRE_RATIO: f64 = 1.2;
 /// The bytes of a datagram besides its audio packets, and of each packet besides its frames.
 const DATAGRAM_OVERHEAD: f64 = 58.0;
 const PACKET_OVERHEAD: f64 = 44.0;
-/// Packets are made this long to leave room for a repeat of each, which loss needs. Longer ones would arrive too late.
+/// Packets are made up to this long to leave room for the parities that loss needs. Longer ones would be repaired too late.
 const MAX_REPEATED_DURATION_S: f64 = 0.06;
+/// The packets that a path must carry for each new one, if a parity joins every second.
+const MIN_PACKET_RATIO: f64 = 1.5;
 /// The bitrates that are advised. Opus is clear at the first, and still intelligible at the last.
 const BITRATES: [u64; 5] = [32_000, 24_000, 16_000, 12_000, 8_000];
 /// Up to this bitrate a repeat of each packet must fit, and above it a whole copy, with packets of this duration.
@@ -61,7 +63,7 @@ impl AudioBudget {
     /// Returns the least duration of a packet on a path of `media_rate`, if that is narrow.
     pub fn get_packet_duration(&self, media_rate: f64) -> Option<Duration> {
         let audio_rate = f64::from(self.audio_rate.get_kbps()) * 125.0;
-        let duration_s = match get_min_duration_s(audio_rate, 2.0, media_rate) {
+        let duration_s = match get_min_duration_s(audio_rate, MIN_PACKET_RATIO, media_rate) {
             duration_s if duration_s <= 2.0 * MAX_REPEATED_DURATION_S => duration_s.min(MAX_REPEATED_DURATION_S),
             // Long packets have few IP headers, so the media rate is nearly all that the path has.
             _ => get_min_duration_s(audio_rate, 1.0, media_rate / WIRE_RATIO),

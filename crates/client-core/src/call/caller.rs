@@ -28,11 +28,13 @@ pub struct Caller {
     last_present: Instant,
     /// Whether a relay has since asked all others for the reporter in vain.
     has_scan_failed: bool,
+    /// The link and the time of the newest `Hello`.
+    pub last_hello: Option<(LinkId, Instant)>,
 }
 
 impl Caller {
     pub fn new(now: Instant, pass: Delegated<Pass>) -> Self {
-        Self { pass, last_heard: now, last_present: now, has_scan_failed: false }
+        Self { pass, last_heard: now, last_present: now, has_scan_failed: false, last_hello: None }
     }
 
     /// Returns the state while a relay serves the source and there is no call.

@@ -29,6 +29,10 @@ const PING_BACKOFF_DIVISOR: u32 = 8;
 /// A signal and its answer cross two links, and a full queue often costs each a repair.
 const QUEUE_DELAY_FACTOR: u32 = 4;
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(1500);
+/// Of a source's signals, only a `Hello` with its ML-KEM key has this many bytes.
+pub const MIN_HELLO_LENGTH: usize = 1184;
+/// A `Hello` and its reply cross two links each, with their redundancy.
+const HANDSHAKE_LENGTH: f64 = 6.0 * MIN_HELLO_LENGTH as f64;
 /// A path without the reporter, or with invalid data, is tried only once the others have failed this many times more.
 const ABSENCE_PENALTY: u32 = 2;
 /// A path that the call has left although it carried signals is suspect for this long. Its relay may alter or drop media.
@@ -269,6 +273,13 @@ impl PathSet {
         status.map_or(Duration::ZERO, |status| (status.queue_delay * QUEUE_DELAY_FACTOR).min(MAX_QUEUE_DELAY))
     }
 
+    /// Returns how long a handshake is in transmission if the peer's link is like this party's, or zero unless that is narrow.
+    pub fn estimate_handshake_delay(&self, connection: &RelayConnection) -> Duration {
+        let rates = self.iter().filter_map(|path| connection.endpoint.get_status(path.link)?.narrow_rate);
+        let delay = |rate| Duration::from_secs_f64(HANDSHAKE_LENGTH / rate).min(MAX_QUEUE_DELAY);
+        rates.reduce(f64::max).map_or(Duration::ZERO, delay)
+    }
+
     /// Returns whether `link` is a second link to the current path's relay, whose bridge would replace the current one.
     pub fn duplicates_current(&self, link: LinkId) -> bool {
         let is_duplicate = |current: &Path| self.iter().any(|path| path.link == link && path.relay == current.relay);
@@ -282,7 +293,8 @@ impl PathSet {
             return Some(get_answer_deadline(last_answer, path.link, session, connection).max(path.answer_deadline));
         }
         let Some(last_heard) = session.get_last_heard().filter(|_| path.is_bridged) else {
-            return Some(path.answer_deadline);
+            let delay = if session.has_call() { Duration::ZERO } else { self.estimate_handshake_delay(connection) };
+            return Some(path.answer_deadline + delay);
         };
         let silence_time = last_heard.min(path.last_arrival)
             + KEEP_ALIVE_INTERVAL

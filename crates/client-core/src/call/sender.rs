@@ -223,9 +223,12 @@ impl MediaSender {
             true => !self.was_complete,
             false => self.is_too_narrow(link, connection) || self.get_shortfall().is_some(),
         };
+        // Older audio would arrive too late, and would delay the live audio of a narrow link for seconds.
+        let is_slow = connection.endpoint.get_status(link).is_some_and(|status| status.narrow_rate.is_some());
         let age = match session.get_unconfirmed_time().map_or(Duration::ZERO, |time| now - time) {
             _ if self.start_time.is_none() => MAX_FRESH_DURATION,
             age if self.is_move_planned(now) => age.min(MAX_FRESH_DURATION),
+            age if is_slow => age.min(REPLAY_MARGIN),
             age if !is_narrow && age <= MAX_REPLAY_DURATION + receipt_interval + session.get_round_trip() => age,
             _ => Duration::ZERO,
         };

@@ -9,13 +9,12 @@ use blindrelay_session::message::Message;
 use blindrelay_transport::LinkId;
 
 use super::listener::forget_source;
+use super::paths::MIN_HELLO_LENGTH;
 use super::sender::MediaSender;
 use super::{CallEnd, CallEvent, CallNode, CallState, Phase, Role};
 
 /// A keyframe request is a single signal, so it is repeated if no keyframe follows within this time plus the queue delay.
 const KEYFRAME_TIMEOUT: Duration = Duration::from_secs(1);
-/// Of a source's signals, only a `Hello` with its ML-KEM key has this many bytes.
-const MIN_HELLO_LENGTH: usize = 1184;
 /// A challenge gets its answer within this time after the end of an outage, if the listener still has the session.
 const RESUMPTION_DURATION: Duration = Duration::from_millis(900);
 
@@ -56,20 +55,27 @@ impl CallNode {
         }
     }
 
-    /// Returns whether `signal` is a retry that would displace the audio on `link`. A link is reliable, so all retries of an
-    /// outage and their replies would pass at its end. Behind a token bucket, only that shows that the link is narrow.
-    fn is_redundant_signal(&self, now: Instant, link: LinkId, signal: &[u8]) -> bool {
-        let Some(status) = self.connection.endpoint.get_status(link).filter(|_| self.session.has_call()) else {
-            return false;
-        };
-        let (is_cut_off, is_narrow) = (self.last_outage == Some(now), status.narrow_rate.is_some());
-        if matches!(self.role, Role::Caller(_)) && signal.len() >= MIN_HELLO_LENGTH {
-            let is_resuming =
-                self.last_outage > Some(now - RESUMPTION_DURATION) && !self.session.is_changing_session(now);
-            let has_pending_hello = status.unacknowledged_control_length >= MIN_HELLO_LENGTH;
-            return (is_narrow && is_resuming) || (has_pending_hello && (is_narrow || is_cut_off));
+    /// Returns whether `signal` is a retry that would delay the audio or the handshake on `link`. A link is reliable, so all
+    /// retries of an outage and their replies would pass at its end. Behind a token bucket, only that shows a narrow link.
+    fn is_redundant_signal(&mut self, now: Instant, link: LinkId, signal: &[u8]) -> bool {
+        let Some(status) = self.connection.endpoint.get_status(link) else { return false };
+        let (is_cut_off, has_call) = (self.last_outage == Some(now), self.session.has_call());
+        let handshake_delay = self.paths.estimate_handshake_delay(&self.connection);
+        let is_narrow = !handshake_delay.is_zero();
+        if let Role::Caller(caller) = &mut self.role
+            && signal.len() >= MIN_HELLO_LENGTH
+        {
+            let is_resuming = has_call
+                && self.last_outage > Some(now - RESUMPTION_DURATION)
+                && !self.session.is_changing_session(now);
+            let is_unacknowledged = status.unacknowledged_control_length >= MIN_HELLO_LENGTH;
+            let is_under_way = |(last_link, time)| last_link == link && now < time + handshake_delay + 2 * status.rtt;
+            let is_redundant = (is_narrow && (is_resuming || caller.last_hello.is_some_and(is_under_way)))
+                || (is_unacknowledged && (is_narrow || is_cut_off || !has_call));
+            caller.last_hello = if is_redundant { caller.last_hello } else { Some((link, now)) };
+            return is_redundant;
         }
-        is_narrow && is_cut_off && status.unacknowledged_control_length > 0 && !self.session.is_closing()
+        has_call && is_narrow && is_cut_off && status.unacknowledged_control_length > 0 && !self.session.is_closing()
     }
 
     fn handle_session_event(&mut self, now: Now, event: e2ee::CallEvent) {

@@ -110,7 +110,6 @@ fn measure_call(path: Path, duration_ms: usize, seed: u64, measurement: &mut Mea
 fn measure_calls(path: Path, duration_ms: usize) -> Measurement {
     let mut measurement = Measurement { delays_ms: Vec::new(), uplink_kbps: 0.0 };
     (0..SEED_COUNT).for_each(|seed| measure_call(path, duration_ms, seed, &mut measurement));
-    // Shown with `--show-output`.
     // `--show-output` shows this for the tests that pass.
     println!("{}: {measurement}", std::thread::current().name().unwrap_or_default());
     measurement
@@ -150,26 +149,25 @@ fn audio_survives_bursts_of_loss() {
 
 #[test]
 fn audio_survives_loss_at_64_kbps() {
-    assert_missing_percent(&measure_calls(create_path(40.0, 5.0, 64, 16), 60_000), 400, 2.0);
+    assert_missing_percent(&measure_calls(create_path(40.0, 5.0, 64, 16), 240_000), 400, 0.4);
 }
 
 #[test]
 fn advised_bitrate_survives_loss_at_64_kbps() {
-    assert_missing_percent(&measure_calls(create_path(40.0, 5.0, 64, 12), 60_000), 400, 0.8);
+    assert_missing_percent(&measure_calls(create_path(40.0, 5.0, 64, 12), 60_000), 400, 0.4);
 }
 
 #[test]
 fn audio_survives_loss_at_96_kbps() {
-    assert_missing_percent(&measure_calls(create_path(40.0, 5.0, 96, 16), 60_000), 250, 0.7);
+    assert_missing_percent(&measure_calls(create_path(40.0, 5.0, 96, 16), 60_000), 250, 0.3);
 }
 
 #[test]
-fn audio_mostly_recovers_within_a_second_of_an_outage_at_128_kbps() {
+fn audio_recovers_within_a_second_of_an_outage_at_128_kbps() {
     let mut path = Path { outage_ms: 3000, ..create_path(40.0, 0.0, 128, 32) };
     path.queue_ms = 1000;
     let recoveries_ms = measure_calls(path, 20_000).list_recoveries_ms(8000);
-    let count_slower = |max_ms| recoveries_ms.iter().filter(|time_ms| time_ms.is_none_or(|ms| ms > max_ms)).count();
-    assert!(count_slower(1000) <= 2 && count_slower(3000) == 0, "{recoveries_ms:?}");
+    assert!(recoveries_ms.iter().all(|time_ms| time_ms.is_some_and(|ms| ms <= 1000)), "{recoveries_ms:?}");
 }
 
 /// Returns when the caller and its relays send how many bytes, if the caller's frames have the lengths of `get_length`.

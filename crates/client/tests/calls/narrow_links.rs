@@ -68,7 +68,6 @@ fn most_calls_resume_within_10_seconds_of_an_outage() {
 }
 
 #[test]
-#[should_panic(expected = "of the audio arrives")]
 fn every_call_resumes_within_3_seconds_of_an_outage() {
     for percentage in measure_recoveries(3) {
         assert!(percentage >= 80, "only {percentage}% of the audio arrives");

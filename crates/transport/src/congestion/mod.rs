@@ -313,6 +313,7 @@ impl Controller {
             return None;
         }
         self.round_trip.record_report(now, &report.totals, report_timestamp);
+        self.audio_path.record_trains(now, &report.totals);
         let mut sample = self.sampler.take_sample(now, report, report_timestamp, self.loss.link_loss())?;
         self.loss.record_sample(&sample);
         self.audio_path.record_sample(&sample, self.is_rtt_inflated(MIN_DRAINED_DELAY));

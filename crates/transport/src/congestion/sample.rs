@@ -42,9 +42,6 @@ pub struct Sample {
     pub delivery_rate: f64,
     /// The rate at which trains arrived. It is 0 if there were none.
     pub train_rate: f64,
-    /// The sums over all trains, however short.
-    pub train_length: f64,
-    pub train_duration_s: f64,
     /// The link rate that earlier samples showed.
     pub previous_link_rate: f64,
     /// A limit of the link rate, if the trains are too short to prove a higher one.
@@ -198,8 +195,6 @@ impl Sampler {
             received_length,
             delivery_rate: received_length / duration_s.max(send_duration_s) / (1.0 - link_loss),
             train_rate,
-            train_length,
-            train_duration_s,
             previous_link_rate: 0.0,
             max_link_rate: None,
             max_train_length: longest_train.length.into(),

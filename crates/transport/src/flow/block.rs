@@ -119,6 +119,11 @@ impl Block {
         self.source_count.into()
     }
 
+    /// Returns the block's symbol, if its batch has no other.
+    pub fn get_only_symbol(&self) -> Option<&[u8]> {
+        (self.batch.get_symbol_count() == 1).then_some(&self.batch.0.source)
+    }
+
     /// Calls `visit` with each symbol at `positions` in the sending order, which repeats after the last repair symbol.
     pub fn visit_symbols(
         &self,

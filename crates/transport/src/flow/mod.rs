@@ -1,6 +1,7 @@
 //! Flows: ordered message streams within a link, sent as erasure-coded blocks.
 
 mod block;
+mod parity;
 mod receiver;
 mod redundancy;
 mod sender;
@@ -10,6 +11,7 @@ mod tests;
 use serde::{Deserialize, Serialize};
 
 pub use block::{Batch, BatchShape};
+pub(crate) use parity::{Parity, ParityDecoder};
 pub(crate) use receiver::{FlowReceiver, ReceiveLimits, RequestTiming};
 pub(crate) use redundancy::get_symbol_count;
 pub(crate) use sender::{FlowSender, RepairPolicy, Urgency};

@@ -1,7 +1,7 @@
 //! The sending half of a flow: which symbols of which blocks are due.
 
 use std::collections::VecDeque;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use blindrelay_proto::Instant;
@@ -9,7 +9,7 @@ use bytes::Bytes;
 
 use super::block::{Batch, BatchShape, Block, MAX_BATCH_MESSAGE_COUNT};
 use super::redundancy::get_symbol_count;
-use super::{ReceiveLimits, WINDOW_BLOCK_COUNT};
+use super::{Parity, ReceiveLimits, WINDOW_BLOCK_COUNT};
 use crate::packet::{BASE_DATAGRAM_LENGTH, RepairRequest, SymbolHeader};
 
 /// The accepted probability that the first answer to a repair request does not complete the block.
@@ -63,8 +63,8 @@ pub struct RepairPolicy {
     pub has_margin: bool,
     /// Further bytes, which outlast a run of losses.
     pub spare_length: usize,
-    /// The most symbols beyond the missing ones.
-    pub max_extra_count: usize,
+    /// The least and the most symbols beyond the missing ones.
+    pub extra_counts: RangeInclusive<usize>,
 }
 
 struct SentBlock {
@@ -345,7 +345,8 @@ impl FlowSender {
             }
             false => get_symbol_count(missing_count, policy.loss, LEAN_REPAIR_FAILURE_TARGET),
         };
-        let count = count.min(missing_count.saturating_add(policy.max_extra_count));
+        let count =
+            missing_count + (count - missing_count).clamp(*policy.extra_counts.start(), *policy.extra_counts.end());
         if is_affordable(count * block.block.get_datagram_length()) {
             block.answer_count = block.answer_count.saturating_add(1);
             block.is_probed = false;
@@ -353,34 +354,11 @@ impl FlowSender {
         }
     }
 
-    /// Returns whether the next due symbol belongs to a block that has been sent before.
-    pub fn has_due_repeat(&self) -> bool {
-        self.blocks
-            .range(usize::from(self.first_due_offset)..)
-            .find(|block| block.get_due_count() > 0)
-            .is_some_and(|block| block.sent_count > 0)
-    }
-
-    /// Returns the number of the oldest block of which nothing is sent.
-    pub fn get_first_unsent_sequence(&self) -> u16 {
-        self.oldest_sequence.wrapping_add(self.blocks.partition_point(|block| block.sent_count > 0) as u16)
-    }
-
-    /// Plans another symbol of the block that `later_count` blocks follow, if that is unacknowledged and has one symbol of at
-    /// most `max_length` bytes. Returns that length, or 0.
-    pub fn plan_repeat(&mut self, later_count: usize, max_length: usize) -> usize {
-        let Some(offset) = self.blocks.len().checked_sub(later_count + 1).filter(|offset| *offset < WINDOW_BLOCK_COUNT)
-        else {
-            return 0;
-        };
-        let block = &mut self.blocks[offset];
-        let length = block.block.get_length();
-        if block.block.source_count() > 1 || block.get_due_count() > 0 || length > max_length {
-            return 0;
-        }
-        block.is_probed = true;
-        self.plan_symbols(offset, 1);
-        length
+    /// Returns the parity of the unacknowledged batches of one symbol in `mask`, whose lowest bit is the newest block.
+    pub fn encode_parity(&self, mask: u8) -> Option<Parity> {
+        let newest_sequence = self.oldest_sequence.wrapping_add(self.blocks.len().checked_sub(1)? as u16);
+        let get_block = |sequence: u16| self.blocks.get(sequence.wrapping_sub(self.oldest_sequence).into());
+        Parity::encode(newest_sequence, mask, |sequence| get_block(sequence)?.block.get_only_symbol())
     }
 
     fn plan_symbols(&mut self, offset: usize, count: usize) {

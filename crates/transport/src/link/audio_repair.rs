@@ -1,17 +1,20 @@
-//! How a call's link repeats audio packets, each of which is a block of one symbol.
+//! How a call's link protects audio packets, each of which is a block of one symbol.
 //!
-//! A **copy** directly follows its packet in a datagram of its own, so it costs no delay. A **repeat** goes inside the
-//! datagram of a later packet, which takes fewer bytes and outlasts a run of losses. Both get only the rate that the path
-//! has left. `journal/narrow-calls.md` has the measurements behind the constants.
+//! A **trailing** parity includes its packet, and directly follows it in a datagram of its own, so it costs no delay. An
+//! **inline** parity of earlier packets goes inside the packet's datagram, which takes fewer bytes and outlasts a run of losses.
+//! Both get only the rate that the path has left. `journal/narrow-calls.md` has the measurements behind the constants.
 
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use blindrelay_proto::Instant;
+use smallvec::{SmallVec, smallvec};
 
 use super::{LONG_RTT, Link};
 use crate::Batch;
 use crate::congestion::MAX_NARROW_RATE;
-use crate::flow::{Flow, get_symbol_count};
+use crate::flow::{Flow, Parity, ParityDecoder, get_symbol_count};
 
 /// The IPv4 and UDP headers, which no other rate of a link includes.
 const IP_HEADER_LENGTH: f64 = 28.0;
@@ -24,15 +27,20 @@ const MAX_UTILIZATION: f64 = 0.92;
 /// The limits of the credit, in seconds of that rate.
 const MAX_CREDIT_S: f64 = 0.12;
 const MAX_DEBT_S: f64 = 0.4;
-/// Packets get copies if those fit this share of the path, and otherwise repeats.
-const MAX_COPY_SHARE: f64 = 0.85;
-/// While a request can be answered in time, a second copy is sent only if this share of the pairs would be lost.
+/// Packets get trailing parities if a pair fits this share of the path, and otherwise inline ones.
+const MAX_PAIR_SHARE: f64 = 0.85;
+/// While a request can be answered in time, a second parity is sent only if this share of the pairs would be lost.
 const MAX_PAIR_FAILURE: f64 = 0.04;
 /// A lost pair shows when the next packet arrives. That is too late at fewer packets per second, as through a busy relay.
 const MIN_PAIR_RATE: f64 = 20.0;
-/// Under runs of losses, a packet is repeated in the datagrams that follow these many others.
-const RUN_REPEAT_OFFSETS: [usize; 4] = [0, 1, 3, 5];
-/// A path that is not known to have this multiple of the audio's rate is measured with a copy at the first interval, and
+/// Bit `i` of a mask is the packet that `i` others follow. The first trailing parity also repairs a lost pair before it.
+const TRAILING_MASKS: [u8; 5] = [0b11, 1, 1, 1, 1];
+/// A narrow path gets this one in every second packet, so each packet is in two.
+const NARROW_MASK: u8 = 0b1_1110;
+/// A full queue drops the one or two packets that follow a download's.
+const QUEUE_MASK: u8 = 0b110;
+const RUN_MASKS: [u8; 4] = [1 << 1, 1 << 2, 1 << 4, 1 << 6];
+/// A path that is not known to have this multiple of the audio's rate is measured with a pair at the first interval, and
 /// any path with a queue at the second.
 const WIDE_RATIO: f64 = 4.0;
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
@@ -46,12 +54,33 @@ pub struct AudioRepair {
     /// The time, and the link's bytes with IP headers, at the last update of `credit_s`.
     update_time: Instant,
     sent_length: f64,
-    last_copy: Instant,
+    last_train: Instant,
+    /// Whether the newest audio packet has one.
+    has_inline_parity: bool,
+    /// Only a call's link has one.
+    parity_state: Option<Box<ParityState>>,
     /// That of the newest audio packet.
     datagram_length: f64,
     /// What the peer has stated.
     pub has_loss_runs: bool,
     is_peer_narrow: bool,
+}
+
+#[derive(Default)]
+struct ParityState {
+    /// Each goes out with the first symbol of its block.
+    unsent: VecDeque<Parity>,
+    decoder: ParityDecoder,
+}
+
+impl AudioRepair {
+    pub fn get_parities_mut(&mut self) -> Option<&mut VecDeque<Parity>> {
+        self.parity_state.as_mut().map(|state| &mut state.unsent).filter(|parities| !parities.is_empty())
+    }
+
+    pub fn get_decoder(&mut self) -> &mut ParityDecoder {
+        &mut self.parity_state.get_or_insert_default().decoder
+    }
 }
 
 impl Link {
@@ -64,6 +93,12 @@ impl Link {
     /// requests and its control messages about once in a round trip.
     pub(super) fn is_narrow_call(&self) -> bool {
         self.config.is_interactive && (self.media.audio.is_peer_narrow || self.get_narrow_call_rate().is_some())
+    }
+
+    /// Returns whether this is a call's link that is narrow, or that has not measured its path. The timers of a wide link
+    /// would fill a narrow one before its first report arrives.
+    pub(super) fn may_be_narrow_call(&self) -> bool {
+        self.is_narrow_call() || (self.config.is_interactive && self.controller.audio_path().get_rate().is_none())
     }
 
     /// Returns the rate of the path towards the peer, if this is a call's link and that is narrow. Only this is stated to
@@ -104,57 +139,74 @@ impl Link {
         let added_length = sent_length - std::mem::replace(&mut audio.sent_length, sent_length);
         let elapsed_s = (now - std::mem::replace(&mut audio.update_time, now)).as_secs_f64();
         audio.credit_s = (audio.credit_s + elapsed_s - added_length / rate).clamp(-MAX_DEBT_S, MAX_CREDIT_S);
-        let spare_length = audio.credit_s * rate - self.senders[Flow::Media as usize].get_queued_length() as f64;
+        let parities = audio.parity_state.iter().flat_map(|state| &state.unsent);
+        let queued_length = parities.map(|parity| parity.symbol.len()).sum::<usize>()
+            + self.senders[Flow::Media as usize].get_queued_length();
+        let spare_length = audio.credit_s * rate - queued_length as f64;
         // Redundancy would keep a queue from draining. Only a download's, on a narrow path, never drains.
         let is_standing = self.is_behind_long_queue() && self.get_narrow_call_rate().is_some();
         let path = self.controller.audio_path();
         if path.is_draining() || (path.has_queue() && !is_standing) { 0.0 } else { spare_length.max(0.0) }
     }
 
-    /// Returns the most symbols that an answer may have beyond the missing ones. A second round would come too late, so
-    /// there is always one.
-    pub(super) fn get_answer_margin(&mut self, now: Instant) -> usize {
+    /// Returns how many symbols an answer may have beyond the missing ones. A second round would come too late, so there
+    /// is always one.
+    pub(super) fn get_answer_margins(&mut self, now: Instant) -> RangeInclusive<usize> {
         let datagram_length = self.media.audio.datagram_length;
         if datagram_length == 0.0 || !self.uses_audio_repair() {
-            return usize::MAX;
+            return 0..=usize::MAX;
         }
-        ((self.get_spare_length(now) / (datagram_length + IP_HEADER_LENGTH)) as usize).saturating_sub(1).max(1)
+        1..=((self.get_spare_length(now) / (datagram_length + IP_HEADER_LENGTH)) as usize).saturating_sub(1).max(1)
     }
 
-    /// Returns how many symbols of the audio packet in `batch` are sent now, and plans the repeats of earlier packets.
-    pub(super) fn plan_audio_repair(&mut self, now: Instant, batch: &Batch) -> usize {
-        self.media.audio.datagram_length = batch.get_datagram_length() as f64;
-        let packet_length = self.media.audio.datagram_length + IP_HEADER_LENGTH;
+    /// Returns the masks of the parities that the path's loss calls for, at `packet_rate` audio packets a second.
+    fn select_parity_masks(&self, now: Instant, packet_rate: f64) -> &'static [u8] {
         let mut loss = self.get_repair_loss();
         if self.is_narrow_call() {
             // Such a path has no room for the loss that a new link assumes.
             loss = loss.min(self.controller.get_total_loss());
         }
-        let mut count = get_symbol_count(1, loss, self.get_failure_target(now));
-        let mut spare_length = self.get_spare_length(now) - packet_length;
-        let packet_rate = self.controller.get_source_rate() / batch.get_length() as f64;
-        let has_room = 2.0 * packet_length * packet_rate <= self.get_ip_rate() * MAX_COPY_SHARE;
-        let offsets: &[usize] = match count {
-            1 => &[],
-            _ if !has_room || self.is_behind_long_queue() => &[0],
-            _ if self.media.audio.has_loss_runs && !self.is_overloaded() => &RUN_REPEAT_OFFSETS,
-            _ => &[],
-        };
-        for offset in offsets {
-            spare_length -= self.senders[Flow::Media as usize].plan_repeat(*offset, spare_length as usize) as f64;
-            count = 1;
-        }
-        count = count.min(1 + (spare_length / packet_length) as usize);
+        let mut count = get_symbol_count(1, loss, self.get_failure_target(now)) - 1;
         if self.controller.base_rtt() < LONG_RTT && (packet_rate > MIN_PAIR_RATE || self.is_narrow_call()) {
-            count = count.min(get_symbol_count(1, loss, MAX_PAIR_FAILURE).max(2));
+            count = count.min(get_symbol_count(1, loss, MAX_PAIR_FAILURE).max(2) - 1);
         }
-        if self.get_probe_interval().is_some_and(|interval| now >= self.media.audio.last_copy + interval) {
-            count = count.max(2);
+        let audio = &self.media.audio;
+        let pair_rate = 2.0 * (audio.datagram_length + IP_HEADER_LENGTH) * packet_rate;
+        let has_room = pair_rate <= self.get_ip_rate() * MAX_PAIR_SHARE;
+        match count {
+            0 => &[],
+            _ if self.is_behind_long_queue() => &[QUEUE_MASK],
+            _ if !has_room && audio.has_inline_parity => &[],
+            _ if !has_room => &[NARROW_MASK],
+            _ if audio.has_loss_runs && !self.is_overloaded() => &RUN_MASKS,
+            _ => &TRAILING_MASKS[..count.min(TRAILING_MASKS.len())],
         }
-        if count > 1 {
-            self.media.audio.last_copy = now;
+    }
+
+    /// Plans the parities that go with the audio packet in `batch`, which is the newest block. Returns their bytes.
+    pub(super) fn plan_audio_parities(&mut self, now: Instant, batch: &Batch) -> usize {
+        self.media.audio.datagram_length = batch.get_datagram_length() as f64;
+        let packet_rate = self.controller.get_source_rate() / batch.get_length() as f64;
+        let mut masks = SmallVec::<[u8; 8]>::from_slice(self.select_parity_masks(now, packet_rate));
+        let mut spare_length = self.get_spare_length(now);
+        let trailing_length = self.media.audio.datagram_length + IP_HEADER_LENGTH;
+        masks.retain(|mask| {
+            spare_length -= if Parity::is_inline(*mask) { batch.get_length() as f64 } else { trailing_length };
+            spare_length >= 0.0
+        });
+        let probe_time = self.get_probe_interval().map(|interval| self.media.audio.last_train + interval);
+        let audio = &mut self.media.audio;
+        audio.has_inline_parity = masks.iter().copied().any(Parity::is_inline);
+        if !masks.iter().copied().all(Parity::is_inline) {
+            audio.last_train = now;
+        } else if probe_time.is_some_and(|time| time <= now) {
+            // The parity that measures the path repairs the same blocks, and the new one.
+            (audio.last_train, masks) = (now, smallvec![masks.first().copied().unwrap_or(0) | 1]);
         }
-        count
+        let parities = &mut audio.parity_state.get_or_insert_default().unsent;
+        let old_count = parities.len();
+        parities.extend(masks.into_iter().filter_map(|mask| self.senders[Flow::Media as usize].encode_parity(mask)));
+        parities.range(old_count..).map(|parity| parity.symbol.len()).sum()
     }
 
     fn get_probe_interval(&self) -> Option<Duration> {

@@ -17,7 +17,8 @@ const PACED_FLOWS: [Flow; 3] = [Flow::Media, Flow::Bulk, Flow::Background];
 const GUARANTEED_SHARES: [f32; Flow::ALL.len()] = [0.0, 0.0, 0.5, 0.15];
 /// The accepted probability that the first burst of a reliable block does not decode, by `Flow`.
 const FAILURE_TARGETS: [f64; Flow::ALL.len()] = [0.0, 0.01, 0.01, 0.2];
-const NARROW_FAILURE_TARGET: f64 = 0.15;
+/// That of a call's narrow link, without and with media.
+const NARROW_FAILURE_TARGETS: [f64; 2] = [0.04, 0.15];
 /// That of the control flow while the link saves sends. Another symbol in a send costs a twentieth of another send.
 const SINGLE_SEND_FAILURE_TARGET: f64 = 0.001;
 /// The control flow does not wait for a full bucket, and may overdraw an empty one by this much.
@@ -122,7 +123,7 @@ impl Link {
         let may_repeat = self.may_repeat(flow);
         let loss = self.get_repair_loss();
         let failure_target = match self.is_setup_flow(flow) {
-            _ if self.is_narrow_call() => NARROW_FAILURE_TARGET,
+            _ if self.is_narrow_call() => NARROW_FAILURE_TARGETS[usize::from(self.has_media(self.last_received))],
             _ if flow == Flow::Control && self.saves_sends() => SINGLE_SEND_FAILURE_TARGET,
             true => FAILURE_TARGETS[flow as usize],
             false => self.relax_failure_target(FAILURE_TARGETS[flow as usize]),
@@ -179,7 +180,7 @@ impl Link {
             && !self.saves_sends()
             && self.controller.policy().repair_loss > MIN_REPEAT_LOSS
             && !self.is_overloaded()
-            && !self.is_narrow_call()
+            && !self.may_be_narrow_call()
             && self.controller.get_queue_delay() < MAX_REPEAT_QUEUE_DELAY
     }
 

@@ -1,58 +1,50 @@
-//! Puts the short symbols of different blocks into one packet, which saves the 58 bytes of headers of each further one.
+//! Puts the parities of a call's audio into packets. One that shares a packet saves the 58 bytes of headers of its own.
+
+use std::collections::VecDeque;
 
 use blindrelay_proto::codec;
 
+use crate::flow::Parity;
 use crate::packet::{BASE_DATAGRAM_LENGTH, DATA_OVERHEAD, SYMBOL_HEADER_LENGTH, SymbolHeader};
 
 /// A body leaves this much room for feedback.
 const MAX_BODY_LENGTH: usize = BASE_DATAGRAM_LENGTH - DATA_OVERHEAD - 64;
-const MAX_PREFIX_LENGTH: usize = 2;
+/// The most bytes of a symbol's length and header in a combined body.
+const MAX_SYMBOL_OVERHEAD: usize = 2 + SYMBOL_HEADER_LENGTH;
 
-#[derive(Default)]
-pub struct CombinedPacket {
-    /// Each with its header.
-    pub symbols: Vec<Vec<u8>>,
-    /// Whether that holds for every symbol.
+pub struct MediaPacket {
+    pub body: Vec<u8>,
+    pub is_combined: bool,
     pub ends_block: bool,
-    has_new_block: bool,
-    last_block: u16,
-    length: usize,
 }
 
-impl CombinedPacket {
-    pub fn encode(&self) -> Vec<u8> {
-        match &self.symbols[..] {
-            [symbol] => symbol.clone(),
-            symbols => symbols.iter().flat_map(codec::encode).collect(),
-        }
+/// Appends the packet of `symbol` to `packets`, with the leading `parities` that belong to its block. Those of earlier
+/// blocks share the packet if they fit, and the others follow in their own.
+pub fn append_packets(
+    header: SymbolHeader,
+    symbol: &[u8],
+    ends_block: bool,
+    parities: &mut VecDeque<Parity>,
+    packets: &mut Vec<MediaPacket>,
+) {
+    // Their blocks were abandoned.
+    while parities.pop_front_if(|parity| (header.block.wrapping_sub(parity.block) as i16) > 0).is_some() {}
+    let encode_parity = |parity: Parity| [&parity.get_header().encode()[..], &parity.symbol].concat();
+    let mut body = [&header.encode(), symbol].concat();
+    let (mut prefix, max_length) = (Vec::new(), MAX_BODY_LENGTH.saturating_sub(2 * MAX_SYMBOL_OVERHEAD + symbol.len()));
+    while let Some(parity) = parities.pop_front_if(|parity| {
+        parity.block == header.block
+            && Parity::is_inline(parity.mask)
+            && prefix.len() + parity.symbol.len() <= max_length
+    }) {
+        prefix.extend(codec::encode(&encode_parity(parity)));
     }
-}
-
-pub struct SymbolCombiner {
-    first_unsent_sequence: u16,
-    pub packets: Vec<CombinedPacket>,
-}
-
-impl SymbolCombiner {
-    pub fn new(first_unsent_sequence: u16) -> Self {
-        Self { first_unsent_sequence, packets: Vec::new() }
+    let is_combined = !prefix.is_empty();
+    if is_combined {
+        body = [prefix, codec::encode(&body)].concat();
     }
-
-    /// The symbols must come in the order of their blocks. Those of one block go into different packets. A new block
-    /// ends its packet, because it would otherwise wait for the transmission of the later ones.
-    pub fn add_symbol(&mut self, header: SymbolHeader, symbol: &[u8], ends_block: bool) {
-        let length = MAX_PREFIX_LENGTH + SYMBOL_HEADER_LENGTH + symbol.len();
-        let has_room = |packet: &CombinedPacket| {
-            !packet.has_new_block && packet.last_block != header.block && packet.length + length <= MAX_BODY_LENGTH
-        };
-        let index = self.packets.iter().position(has_room).unwrap_or_else(|| {
-            self.packets.push(CombinedPacket { ends_block: true, ..CombinedPacket::default() });
-            self.packets.len() - 1
-        });
-        let packet = &mut self.packets[index];
-        packet.symbols.push([&header.encode(), symbol].concat());
-        packet.ends_block &= ends_block;
-        packet.has_new_block = header.block.wrapping_sub(self.first_unsent_sequence) as i16 >= 0;
-        (packet.last_block, packet.length) = (header.block, packet.length + length);
+    packets.push(MediaPacket { body, is_combined, ends_block });
+    while let Some(parity) = parities.pop_front_if(|parity| parity.block == header.block) {
+        packets.push(MediaPacket { body: encode_parity(parity), is_combined: false, ends_block: true });
     }
 }

@@ -194,7 +194,6 @@ impl Link {
             self.media.repair_credit = self.media.repair_credit.min(policy.burst_length as f32);
         }
         let is_audio_packet = self.uses_audio_repair() && batch.get_symbol_count() == 1;
-        let audio_count = is_audio_packet.then(|| self.plan_audio_repair(now, batch));
         let mut credit = self.media.repair_credit + allowed_length;
         let mut wire_length = 0.0;
         let mut remaining_length = batch.get_length() as f32;
@@ -207,7 +206,7 @@ impl Link {
             if count > affordable_count {
                 count = affordable_count.max(get_symbol_count(source_count, loss, max_failure_target));
             }
-            count = audio_count.unwrap_or(count);
+            count = if is_audio_packet { 1 } else { count };
             credit -= count as f32 * datagram_length;
             wire_length += count as f32 * datagram_length;
             count
@@ -218,6 +217,9 @@ impl Link {
         sender.push_batch(batch, position, now + BURST_ALLOWANCE, get_count);
         sender.set_urgent(is_urgent);
         self.sending_flows.set_flow(Flow::Media, true);
+        if is_audio_packet {
+            wire_length += self.plan_audio_parities(now, batch) as f32;
+        }
 
         let min_train_length = 2.0 * self.get_batch_shape().get_max_datagram_length() as f64;
         let media = &mut self.media;

@@ -50,8 +50,8 @@ const MAX_EXEMPT_QUEUE_DELAY: Duration = Duration::from_millis(80);
 const LONG_RTT: Duration = Duration::from_millis(150);
 /// How long the pacer or a stall may delay a media block's first burst without shortening its time for repair.
 const BURST_ALLOWANCE: Duration = Duration::from_secs(2);
-/// Behind a long queue, a receiver waits for a call's missing audio only as long as reordering takes.
-const QUEUED_REPAIR_TIMEOUT: Duration = Duration::from_millis(10);
+/// Behind a long queue, a receiver waits for a call's missing audio only as long as the next two parities take.
+const QUEUED_REPAIR_TIMEOUT: Duration = Duration::from_millis(90);
 
 /// A packet outside the flows, which is sent once and at once.
 enum QueuedPacket {

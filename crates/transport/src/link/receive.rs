@@ -188,8 +188,12 @@ impl Link {
             (false, false) => gap + self.arrivals.get_burst_timeout(),
         };
         let receiver = &mut self.receivers[flow as usize];
-        let result = receiver
-            .handle_symbol(now, header, symbol, RequestTiming { block, gap, is_paced: preamble.is_paced }, self.limits)
+        let timing = RequestTiming { block, gap, is_paced: preamble.is_paced };
+        let result = match flow == Flow::Media && self.config.is_interactive {
+            true => self.media.audio.get_decoder().handle_symbol(now, header, symbol, timing, self.limits, receiver),
+            false => receiver.handle_symbol(now, header, symbol, timing, self.limits),
+        };
+        let result = result
             .and_then(|()| receiver.deliver_messages(self.limits, |message| deliver(Delivery::Message(flow, message))));
         self.receiving_flows.set_flow(flow, !receiver.is_idle());
         result
@@ -286,14 +290,18 @@ impl Link {
         let spare_duration_s =
             if is_distant { self.controller.base_rtt().as_secs_f64() * SPARE_RTT_SHARE } else { 0.0 };
         let spare_length = (spare_duration_s * self.controller.get_source_rate()) as usize;
-        RepairPolicy { loss, has_margin, spare_length, max_extra_count: usize::MAX }
+        RepairPolicy { loss, has_margin, spare_length, extra_counts: 0..=usize::MAX }
     }
 
     fn handle_requests(&mut self, now: Instant, feedback: &Feedback, covered_time: Instant, counters: &mut Counters) {
         let retry_rate = RETRY_SHARE * self.controller.policy().pacing_rate;
         for request in &feedback.requests {
+            // The peer skips the block before an answer has passed the queue.
+            if request.flow == Flow::Media && !self.media.sends_data && self.is_behind_long_queue() {
+                continue;
+            }
             let mut policy = self.get_repair_policy(request.flow);
-            policy.max_extra_count = self.get_answer_margin(now);
+            policy.extra_counts = self.get_answer_margins(now);
             let sender = &mut self.senders[request.flow as usize];
             if request.flow == Flow::Media && !sender.holds_block(request) {
                 // The reply's `oldest_media_block` tells the peer to stop waiting.

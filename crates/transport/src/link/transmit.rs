@@ -1,5 +1,6 @@
 //! The output side of a link, and its timers.
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -7,10 +8,10 @@ use blindrelay_proto::timeouts::{MAX_SEND_INTERVAL, PING_INTERVAL, REPORT_TIMEOU
 use blindrelay_proto::{Counters, Instant, Outbox, codec};
 
 use super::burst::Burst;
-use super::combiner::SymbolCombiner;
+use super::combiner::append_packets;
 use super::{BURST_ALLOWANCE, Delivery, Link, QueuedPacket};
 use crate::cipher::SealingWriter;
-use crate::flow::{Flow, FlowSender, WINDOW_BLOCK_COUNT};
+use crate::flow::{Flow, FlowSender, Parity, WINDOW_BLOCK_COUNT};
 use crate::packet::{
     BASE_DATAGRAM_LENGTH, BodyType, BurstHalf, DATA_OVERHEAD, Feedback, LONG_DATAGRAM_LENGTH, Preamble, Signal,
     to_timestamp,
@@ -83,14 +84,22 @@ impl PacketWriter<'_> {
         self.destination = address;
     }
 
-    /// Writes the first `count` due symbols of `sender`, with the repeats of a call's audio inside the next packet.
-    fn write_combined_symbols(&mut self, now: Instant, count: usize, sender: &mut FlowSender) {
-        let mut combiner = SymbolCombiner::new(sender.get_first_unsent_sequence());
-        sender.send_symbols(now, count, |header, symbol, ends_block| combiner.add_symbol(header, symbol, ends_block));
-        self.burst_count -= count - combiner.packets.len();
-        for packet in combiner.packets {
-            self.is_combined = packet.symbols.len() > 1;
-            self.write_burst_packet(BodyType::MediaSymbol, packet.ends_block, [&packet.encode(), &[]]);
+    /// Writes the first `count` due symbols of `sender`, with the `parities` of a call's audio.
+    fn write_combined_symbols(
+        &mut self,
+        now: Instant,
+        count: usize,
+        sender: &mut FlowSender,
+        parities: &mut VecDeque<Parity>,
+    ) {
+        let mut packets = Vec::new();
+        sender.send_symbols(now, count, |header, symbol, ends_block| {
+            append_packets(header, symbol, ends_block, parities, &mut packets);
+        });
+        self.burst_count += packets.len() - count;
+        for packet in packets {
+            self.is_combined = packet.is_combined;
+            self.write_burst_packet(BodyType::MediaSymbol, packet.ends_block, [&packet.body, &[]]);
         }
         self.is_combined = false;
     }
@@ -112,7 +121,8 @@ impl PacketWriter<'_> {
         let length = body[0].len() + body[1].len();
         let is_repeated_length = std::mem::replace(&mut self.last_body_length, length) == length;
         let saves_send = is_repeated_length && self.feedback.len() <= length && !self.is_overloaded && !self.is_narrow;
-        self.write_packet(preamble, self.burst_index == self.burst_count && !saves_send, body);
+        // On a narrow path, a request would wait for the transmission of the whole burst.
+        self.write_packet(preamble, self.is_narrow || (self.burst_index == self.burst_count && !saves_send), body);
     }
 }
 
@@ -196,7 +206,6 @@ impl Link {
         let is_overloaded = self.has_found_overload();
         let has_urgent_control =
             self.sending_flows.contains(Flow::Control) && self.senders[Flow::Control as usize].is_urgent();
-        let is_audio_call = self.controller.is_audio_call(self.config);
         let mut writer = PacketWriter {
             is_combined: false,
             is_narrow: self.get_narrow_call_rate().is_some(),
@@ -222,8 +231,10 @@ impl Link {
         };
         for flow in flows.into_iter().filter(|flow| burst.symbol_counts[*flow as usize] > 0) {
             let count = burst.symbol_counts[flow as usize];
-            if flow == Flow::Media && is_audio_call && self.senders[flow as usize].has_due_repeat() {
-                writer.write_combined_symbols(now, count, &mut self.senders[flow as usize]);
+            if flow == Flow::Media
+                && let Some(parities) = self.media.audio.get_parities_mut()
+            {
+                writer.write_combined_symbols(now, count, &mut self.senders[flow as usize], parities);
                 continue;
             }
             self.senders[flow as usize].send_symbols(now, count, |header, symbol, ends_block| {
@@ -294,7 +305,7 @@ impl Link {
     /// Returns when the next ping is due, or `Instant::MAX`. A responder pings only while it `is_sending`.
     fn get_ping_time(&self, is_sending: bool) -> Instant {
         let mut min_interval = if self.is_overloaded() { OVERLOAD_PING_INTERVAL } else { PING_INTERVAL };
-        if self.is_narrow_call() {
+        if self.may_be_narrow_call() {
             min_interval = min_interval.max(self.get_narrow_ping_interval());
         }
         if !self.is_initiator {
@@ -334,7 +345,7 @@ impl Link {
                 | (u8::from(self.arrivals.has_loss_runs()) * Feedback::LOSS_RUN_FLAG),
             requests: Default::default(),
         };
-        let may_repeat = !self.is_overloaded() && self.request_credit > 0.0 && !self.is_narrow_call();
+        let may_repeat = !self.is_overloaded() && self.request_credit > 0.0 && !self.may_be_narrow_call();
         for flow in [Flow::Control, Flow::Media, Flow::Bulk, Flow::Background] {
             if self.receiving_flows.contains(flow) {
                 self.receivers[flow as usize].take_requests(

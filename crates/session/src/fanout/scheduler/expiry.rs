@@ -19,6 +19,8 @@ const MAX_CATCH_UP_DURATION_S: f64 = 3.0;
 const MAX_RESUMED_AGE: Duration = Duration::from_millis(500);
 /// In bytes per second. Faster audio is from a file, which waits for the link instead of expiring.
 const MAX_LIVE_AUDIO_RATE: f32 = 24_000.0;
+/// Late audio that a silent link has not been sent may occupy it for this long.
+const MAX_AUDIO_BURST_S: f64 = 0.1;
 /// An older bundle would reach a call's receiver stale, through a link that is behind.
 pub const MAX_DATA_AGE: Duration = Duration::from_millis(1500);
 /// Batches are abandoned for late audio only if the bundles with data are at most this share of the backlog's bytes.
@@ -52,33 +54,41 @@ impl FeedScheduler {
         self.min_switch_index = self.min_switch_index.max(cache.find_since(now, MAX_RESUMED_AGE));
     }
 
-    /// Skips a call's bundles without data before the newest, if the feed is behind without video and one of them is
-    /// unacknowledged for `MAX_CALL_BACKLOG` beyond a round trip. A feed without spare rate would stay that far behind.
+    /// Skips a call's bundles without data before the newest, if a feed without video is `MAX_CALL_BACKLOG` beyond a round
+    /// trip behind, or cannot send at once what a silence has left. They would make the audio behind them late too.
     pub(super) fn expire_audio(&mut self, now: Instant, link: LinkId, cache: &Cache, endpoint: &mut Endpoint) {
         let is_live_audio = cache.is_call
-            && self.is_behind
             && find_offered_layer(cache.cumulative_rates(), self.layer) == 0
             && cache.cumulative_rates()[0] <= MAX_LIVE_AUDIO_RATE
             && !(has_recent_data(now, cache) && cache.has_adaptive_source);
         if !is_live_audio || self.has_pending_picture(now) {
             return;
         }
-        let timeout = MAX_CALL_BACKLOG + endpoint.get_status(link).map_or(Duration::ZERO, |status| status.base_rtt);
-        let pending_index = self.pending_index.max(cache.first_index());
+        let pending_index = if self.is_behind { self.pending_index } else { self.next_index }.max(cache.first_index());
         let start_index = pending_index.max(self.live_index).max(self.step_down_index).max(self.late_end_index);
         let newest_index = cache.get_end_index() - 1;
         let oldest_audio = (start_index..newest_index).map(|index| cache.get(index)).find(|bundle| !bundle.has_data);
-        if oldest_audio.is_none_or(|bundle| now < bundle.arrival + timeout) {
+        let Some(age) = oldest_audio.map(|bundle| now - bundle.arrival).filter(|age| *age >= MAX_CALL_BACKLOG / 2)
+        else {
+            return;
+        };
+        let Some(status) = endpoint.get_status(link) else { return };
+        let get_length = |indexes| cache.get_length(indexes, self.get_layers()) as f64;
+        let backlog_length = get_length(pending_index..newest_index);
+        let is_expired = match self.is_behind {
+            true => age >= MAX_CALL_BACKLOG + status.base_rtt,
+            false => backlog_length > status.get_media_rate() * MAX_AUDIO_BURST_S,
+        };
+        if !is_expired {
             return;
         }
         tracing::debug!(?link, "the feed's audio backlog expired");
-        self.late_end_index = newest_index;
-        self.min_switch_index = self.min_switch_index.max(newest_index);
-        let get_length = |indexes| cache.get_length(indexes, self.get_layers()) as f64;
         let data_indexes = (pending_index..newest_index).filter(|index| cache.get(*index).has_data);
         let data_length: f64 = data_indexes.map(|index| get_length(index..index + 1)).sum();
+        self.late_end_index = newest_index;
+        self.min_switch_index = self.min_switch_index.max(newest_index);
         // A link abandons all of its batches or none, so the feed goes back to resend those with data.
-        if data_length <= get_length(pending_index..newest_index) * MAX_RESENT_SHARE {
+        if data_length <= backlog_length * MAX_RESENT_SHARE {
             self.resend_bundles(link, cache, endpoint);
         }
     }
