@@ -147,7 +147,7 @@ fn bitrate_recovers_without_large_keyframes() {
 #[test]
 #[should_panic(expected = "pictures are lost")]
 fn large_keyframes_at_the_reported_rate_fit_a_token_bucket() {
-    for seed in 1..=3 {
+    for seed in 1..=10 {
         let outcome = run_call(Bottleneck::UplinkShaper(16_000), 500, 5, seed);
         assert!(outcome.received_percent >= 90, "pictures are lost: {outcome:?}");
     }
