@@ -74,7 +74,7 @@ fn repair_request_in_every_millisecond_gets_a_bounded_answer() {
             now,
             &request,
             now,
-            &RepairPolicy { loss: 0.15, has_margin: true, spare_length: 0, max_extra_count: usize::MAX },
+            &RepairPolicy { loss: 0.15, has_margin: true, spare_length: 0, extra_counts: 0..=usize::MAX },
             |_| true,
         );
         let (count, _) = sender.measure_symbols(usize::MAX);
