@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Builds the static files of three sites: the player in dist/player, the source's page in dist/call, and the reporter's
-# in dist/desk. It needs Rust's target wasm32-unknown-unknown.
+# Builds the static files of four sites: the player in dist/player, the source's page in dist/call, the reporter's
+# in dist/desk, and the editor's in dist/studio. It needs Rust's target wasm32-unknown-unknown.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -38,4 +38,5 @@ build_site() {
 shared_paths=({connector,dom,driver,site,tunnels,video-track}.js)
 build_site viewer viewer player "${shared_paths[@]}" index.html style.css viewer {audio-track,controls,main,page-state,playback,states,timeline,worker}.js
 build_site source source/module call "${shared_paths[@]}" rpc.js call media source
-build_site desk desk/module desk "${shared_paths[@]}" rpc.js storage.js call media desk
+build_site desk desk/module desk "${shared_paths[@]}" rpc.js storage.js call credential media desk
+build_site studio studio/module studio "${shared_paths[@]}" rpc.js storage.js call credential media studio

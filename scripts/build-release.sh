@@ -30,7 +30,7 @@ build_archive() {
     name=blindrelay-$version-$(rustc --print host-tuple)
     directory=$staging_directory/$name
     install -D "$binary" "$directory/blindrelay"
-    cp -R README.md CHANGELOG.md LICENSE-APACHE LICENSE-MIT deploy dist/{call,desk,player} docs examples scenarios "$directory"
+    cp -R README.md CHANGELOG.md LICENSE-APACHE LICENSE-MIT deploy dist/{call,desk,player,studio} docs examples scenarios "$directory"
     mkdir "$directory/completions"
     for shell in bash fish zsh; do
         "$binary" completions "$shell" >"$directory/completions/blindrelay.$shell"
@@ -45,7 +45,7 @@ build_debian_package() {
     glibc_version=$(grep -aoE 'GLIBC_2\.[0-9]+' "$binary" | sort -uV | tail -n 1)
     install -D "$binary" "$root/usr/bin/blindrelay"
     mkdir -p "$root"/{DEBIAN,usr/lib/systemd/system} "$share"/{blindrelay,doc/blindrelay,bash-completion/completions}
-    cp -R deploy dist/{call,desk,player} scenarios "$share/blindrelay"
+    cp -R deploy dist/{call,desk,player,studio} scenarios "$share/blindrelay"
     cp -R README.md CHANGELOG.md LICENSE-APACHE LICENSE-MIT docs examples "$share/doc/blindrelay"
     sed -i 's|/usr/local/bin/blindrelay|/usr/bin/blindrelay|' "$share"/blindrelay/deploy/*.{conf,service}
     mv "$share"/blindrelay/deploy/*.service "$root/usr/lib/systemd/system"

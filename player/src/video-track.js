@@ -49,6 +49,10 @@ export class VideoTrack {
   hasPicture = false;
   /** When the current picture became due, on the page's clock. */
   presentationTime = -Infinity;
+  /** The timestamp of the picture on the canvas, in microseconds. */
+  drawnTimestamp = -Infinity;
+  /** A canvas that is part of a broadcast needs its pictures in a hidden page too. */
+  drawsWhenHidden = false;
   /** Lets the viewer prepare the next keyframe for a new decoder, which an open GOP needs. */
   onDecoderError = () => {};
   /** @type {VideoEvent[]} */
@@ -127,6 +131,7 @@ export class VideoTrack {
   clearPicture() {
     this.#context?.clearRect(0, 0, this.#canvas.width, this.#canvas.height);
     this.hasPicture = false;
+    this.drawnTimestamp = -Infinity;
     this.#undrawnFrame?.close();
     this.#undrawnFrame = undefined;
   }
@@ -143,7 +148,7 @@ export class VideoTrack {
       this.#undrawnFrame?.close();
       this.#undrawnFrame = frame.clone();
     }
-    if (this.#undrawnFrame && !document.hidden) {
+    if (this.#undrawnFrame && (this.drawsWhenHidden || !document.hidden)) {
       this.#drawFrame(this.#undrawnFrame);
       this.#undrawnFrame.close();
       this.#undrawnFrame = undefined;
@@ -272,6 +277,7 @@ export class VideoTrack {
       this.#canvas.height = frame.displayHeight;
     }
     this.#context?.drawImage(frame, 0, 0);
+    this.drawnTimestamp = frame.timestamp;
     this.#statistics.shownPictureCount += 1;
   }
 }

@@ -12,7 +12,7 @@ import { Cluster, waitUntil } from "./cluster.js";
 
 /** @import { TestContext } from "node:test" */
 /** @import { Browser } from "playwright-core" */
-/** @import { statistics } from "../src/call/panel.js" */
+/** @import { statistics } from "../src/call/peer-playback.js" */
 
 export const PASSPHRASE = "correct horse";
 export const PHONE = { viewport: { width: 360, height: 720 } };
@@ -111,10 +111,18 @@ export class CallPage extends PlayerPage {
    */
   async setUpDesk(credentialPath, passphrase) {
     await this.waitForState("set-up", "Set up your desk");
+    await this.enterCredential(credentialPath, passphrase);
+    await this.pressButton("Open the desk");
+  }
+
+  /**
+   * @param {string} credentialPath
+   * @param {string} passphrase
+   */
+  async enterCredential(credentialPath, passphrase) {
     await this.page.setInputFiles("#credential", credentialPath);
     await this.page.fill("#passphrase", passphrase);
     await this.page.fill("#repetition", passphrase);
-    await this.pressButton("Open the desk");
   }
 
   /**
@@ -179,6 +187,9 @@ export class CallPage extends PlayerPage {
 
   /** @returns {Promise<typeof statistics>} */
   getCallStatistics() {
-    return this.page.evaluate(async (path) => (await import(location.origin + path)).statistics, "/call/panel.js");
+    return this.page.evaluate(
+      async (path) => (await import(location.origin + path)).statistics,
+      "/call/peer-playback.js",
+    );
   }
 }

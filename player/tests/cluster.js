@@ -79,6 +79,14 @@ export class Process {
   }
 }
 
+/**
+ * @param {number} nodePort
+ * @param {number} gatewayPort
+ */
+function formatGatewayCommand(nodePort, gatewayPort) {
+  return `gateway --node 127.0.0.1:${nodePort} --listen 127.0.0.1:${gatewayPort} --metrics 127.0.0.1:0`;
+}
+
 /** @typedef {{ directory: string, port: number, gatewayPort: number, process?: Process, gateway?: Process }} Relay */
 
 export class Cluster {
@@ -86,6 +94,7 @@ export class Cluster {
   siteUrl = "";
   callUrl = "";
   deskUrl = "";
+  studioUrl = "";
   /** @type {Relay[]} */
   relays = [];
   /**
@@ -102,6 +111,10 @@ export class Cluster {
   /** @type {{ close(): unknown }[]} */
   #sockets = [];
   #inputPort = 0;
+  /** Whether a studio is to use the cluster, whose roster node then needs a gateway. */
+  hasStudio = false;
+  /** The number of key distributors, each with a gateway. */
+  distributorCount = 0;
 
   /**
    * @param {number} relayCount
@@ -116,20 +129,33 @@ export class Cluster {
       `${request} -addext subjectAltName=IP:127.0.0.1 -keyout privkey.pem -out fullchain.pem`,
     );
     const hash = new X509Certificate(await readFile(join(this.directory, "fullchain.pem"))).fingerprint256;
-    let hosts = `roster 127.0.0.1:${await this.reservePort()} ${await this.#createNodeKey("roster")}`;
+    const formatGateway = async (/** @type {number} */ port) =>
+      `https://127.0.0.1:${await mapPort(port, "https")}/#sha256=${hash} wss://127.0.0.1:${await mapPort(port, "wss")}/`;
+    /** @type {string[]} */
+    const commands = [];
+    const addNode = async (/** @type {string} */ command) => {
+      const [port, gatewayPort] = [await this.reservePort(), await this.reservePort()];
+      commands.push(command, ...(this.hasStudio ? [formatGatewayCommand(port, gatewayPort)] : []));
+      return `127.0.0.1:${port} ${this.hasStudio ? await formatGateway(gatewayPort) : ""}`;
+    };
+    await this.runCommand("organization create");
+    let hosts = `roster ${await addNode("-C roster roster")} ${await this.#createNodeKey("roster")}`;
+    for (let index = 0; index < this.distributorCount; index++) {
+      await this.runCommand(`credential create distributor --name keys${index}`);
+      const endpoints = await addNode(`distributor --credential keys${index}.key --metrics 127.0.0.1:0`);
+      hosts += `distributor ${endpoints} ${await this.runCommand(`key show keys${index}.key`)}`;
+    }
     for (let index = 0; index < relayCount; index++) {
       const relay = {
         directory: `relay${index}`,
         port: await this.reservePort(),
         gatewayPort: await this.reservePort(),
       };
-      const webTransportUrl = `https://127.0.0.1:${await mapPort(relay.gatewayPort, "https")}/#sha256=${hash}`;
-      const endpoints = `127.0.0.1:${relay.port} ${webTransportUrl} wss://127.0.0.1:${await mapPort(relay.gatewayPort, "wss")}/`;
+      const endpoints = `127.0.0.1:${relay.port} ${await formatGateway(relay.gatewayPort)}`;
       hosts += `relay ${endpoints} ${await this.#createNodeKey(relay.directory)}`;
       this.relays.push(relay);
     }
     await writeFile(join(this.directory, "hosts.txt"), hosts);
-    await this.runCommand("organization create");
     await this.runCommand("manifest sign hosts.txt");
     await this.runCommand("channel create news");
     await this.runCommand("credential create administrator");
@@ -137,7 +163,10 @@ export class Cluster {
     for (const directory of ["roster", ...this.relays.map((relay) => relay.directory)]) {
       await copyFile(join(this.directory, "manifest"), join(this.directory, directory, "manifest"));
     }
-    await Promise.all([this.#startDaemon("-C roster roster"), ...this.relays.map((relay) => this.startRelay(relay))]);
+    await Promise.all([
+      ...commands.map((command) => this.#startDaemon(command)),
+      ...this.relays.map((relay) => this.startRelay(relay)),
+    ]);
     this.#inputPort = await this.reservePort();
     await this.startSite();
   }
@@ -159,8 +188,7 @@ export class Cluster {
     }
     relay.process ??= await this.#startDaemon(`-C ${relay.directory} relay ${relayFlags}`);
     if (this.hasGateways) {
-      const addresses = `--node 127.0.0.1:${relay.port} --listen ${address} --metrics 127.0.0.1:0`;
-      relay.gateway ??= await this.#startDaemon(`gateway ${addresses}`);
+      relay.gateway ??= await this.#startDaemon(formatGatewayCommand(relay.port, relay.gatewayPort));
     }
   }
 
@@ -218,12 +246,13 @@ export class Cluster {
     this.siteUrl = await this.#serveDirectory(PLAYER_DIRECTORY);
   }
 
-  /** Creates reporter.key, and serves the sources' page at `callUrl` and the reporters' at `deskUrl`. */
+  /** Creates reporter.key, and serves the pages at `callUrl`, `deskUrl` and `studioUrl`. */
   async startCallSites() {
     await this.runCommand("credential create reporter");
     this.callUrl = await this.#serveDirectory(join(PLAYER_DIRECTORY, "../call"));
     await writeFile(join(this.directory, "settings.json"), JSON.stringify({ callUrl: this.callUrl }));
     this.deskUrl = await this.#serveDirectory(join(PLAYER_DIRECTORY, "../desk"));
+    this.studioUrl = await this.#serveDirectory(join(PLAYER_DIRECTORY, "../studio"));
   }
 
   /**

@@ -143,7 +143,8 @@ impl Signable for Pass {
 
 impl Delegable for Pass {
     fn is_authorized(&self, credential: &Credential) -> bool {
-        credential.role == Role::Reporter
+        // A publisher invites the guests of its studio.
+        matches!(credential.role, Role::Reporter | Role::Publisher(_))
     }
 
     fn get_expiry(&self) -> Option<UnixTime> {

@@ -73,9 +73,12 @@ impl Grant {
             }
             Admission::Credential(signed) => {
                 let credential = trust.verify_credential(signed, wall)?;
+                let line = StreamId::for_line(&credential.identity.signing);
                 let (role, stream) = match credential.role {
+                    // A studio takes its guest's call on the line of its own key.
+                    Role::Publisher(_) if hello.stream == line => (PeerRole::Reporter, line),
                     Role::Publisher(channel) => (PeerRole::Publisher, channel),
-                    Role::Reporter => (PeerRole::Reporter, StreamId::for_line(&credential.identity.signing)),
+                    Role::Reporter => (PeerRole::Reporter, line),
                     Role::Administrator | Role::Monitor => (PeerRole::Administrator, hello.stream),
                     Role::Distributor | Role::Membership(_) | Role::Enrollment { .. } => {
                         return Err(TrustError::Unauthorized);

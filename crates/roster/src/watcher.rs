@@ -137,6 +137,11 @@ impl RosterWatcher {
         self.registration.suspend_takeover();
     }
 
+    /// Returns the channel's highest incarnation, while a majority answers.
+    pub fn get_highest_incarnation(&self, now: Instant) -> Option<Incarnation> {
+        self.registration.get_highest_incarnation().filter(|_| self.has_majority(now))
+    }
+
     /// States whether the publisher sends test data, which never replaces a publisher of media that a majority hears.
     pub fn set_test_data(&mut self, is_test_data: bool) {
         self.registration.is_test_data = is_test_data;

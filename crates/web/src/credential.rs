@@ -20,14 +20,33 @@ pub fn open_credential(text: &str, passphrase: &str) -> Result<(Signer, String),
     let (record, secret) =
         (parse_record(text, Kind::Credential).map_err(describe_error)?, Secret::Passphrase(passphrase));
     let body = record.decrypt_body(Some(secret)).map_err(describe_error)?;
-    // Every format version starts with these.
-    let ((_organization, credential, identity), _): ((VerifyingKey, _, _), _) =
-        codec::decode_prefix(&body).map_err(|_| "damaged-credential")?;
-    let signer = Signer { credential, identity, channel_secret: None };
+    let signer = decode_signer(record.version, &body).ok_or("damaged-credential")?;
     let record: TextRecord = match record.protection {
         Protection::None if passphrase.chars().count() < MIN_PASSPHRASE_LENGTH => return Err("short-passphrase"),
         Protection::None => record.encrypt_body(secret, &mut Entropy::from_system()),
         _ => record,
     };
     Ok((signer, record.encode().to_string()))
+}
+
+/// Every format version starts with the organization and the signer, which has a channel secret from version 3 on.
+fn decode_signer(version: u32, body: &[u8]) -> Option<Signer> {
+    let (_organization, body): (VerifyingKey, _) = codec::decode_prefix(body).ok()?;
+    if version > 2 {
+        return Some(codec::decode_prefix(body).ok()?.0);
+    }
+    let ((credential, identity), _) = codec::decode_prefix(body).ok()?;
+    Some(Signer { credential, identity, channel_secret: None })
+}
+
+#[test]
+fn only_a_publishers_credential_of_version_3_has_a_channel_secret() {
+    for (text, expected) in [
+        (include_str!("../../client/tests/samples/version-1/credential"), false),
+        (include_str!("../../client/tests/samples/version-2/credential"), false),
+        (include_str!("../../client/tests/samples/version-3/credential-publisher"), true),
+    ] {
+        let record = parse_record(text, Kind::Credential).unwrap();
+        assert_eq!(decode_signer(record.version, &record.body).unwrap().channel_secret.is_some(), expected);
+    }
 }

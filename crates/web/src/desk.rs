@@ -1,4 +1,4 @@
-//! A reporter's credential and invites.
+//! The credential and the invites of a reporter, or of an editor's studio.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -31,7 +31,7 @@ struct StoredLists {
     revoked: String,
 }
 
-/// A row of the page's table. `player/src/desk/messages.d.ts` declares the same type.
+/// A row of the page's table. `player/src/credential/messages.d.ts` declares the same type.
 #[derive(Serialize)]
 #[serde(rename_all = "camelCase")]
 struct InviteRow<'a> {
@@ -44,9 +44,9 @@ struct InviteRow<'a> {
 /// An unlocked desk. Its methods throw the name of a state. After a change, store `encodeLists` and call `applyInvites`.
 #[wasm_bindgen]
 pub struct Desk {
-    signer: Signer,
+    pub(crate) signer: Signer,
     encrypted_credential: String,
-    trust: Trust,
+    pub(crate) trust: Trust,
     /// The invites that this desk has made or confirmed. No other can call.
     confirmed: InviteList,
     /// The imported invites. The file may be older than a revocation.
@@ -60,14 +60,7 @@ impl Desk {
     /// Opens a reporter's credential, without invites. An unencrypted one gets `passphrase`.
     #[wasm_bindgen(constructor)]
     pub fn new(credential_text: &str, passphrase: &str, manifest_text: &str) -> Result<Self, String> {
-        let trust = read_site_trust(manifest_text)?;
-        let (signer, encrypted_credential) = open_credential(credential_text, passphrase)?;
-        let credential = trust.verify_credential(&signer.credential, get_wall()).map_err(get_refusal_name)?;
-        if credential.role != Role::Reporter {
-            return Err("wrong-role".into());
-        }
-        let (confirmed, unconfirmed, revoked) = Default::default();
-        Ok(Self { signer, encrypted_credential, trust, confirmed, unconfirmed, revoked })
+        Ok(Self::open(credential_text, passphrase, manifest_text, |role| role == Role::Reporter)?)
     }
 
     /// Returns the credential's text under its passphrase.
@@ -189,6 +182,22 @@ impl Desk {
 }
 
 impl Desk {
+    pub(crate) fn open(
+        credential_text: &str,
+        passphrase: &str,
+        manifest_text: &str,
+        is_expected_role: fn(Role) -> bool,
+    ) -> Result<Self, &'static str> {
+        let trust = read_site_trust(manifest_text)?;
+        let (signer, encrypted_credential) = open_credential(credential_text, passphrase)?;
+        let credential = trust.verify_credential(&signer.credential, get_wall()).map_err(get_refusal_name)?;
+        if !is_expected_role(credential.role) {
+            return Err("wrong-role");
+        }
+        let (confirmed, unconfirmed, revoked) = Default::default();
+        Ok(Self { signer, encrypted_credential, trust, confirmed, unconfirmed, revoked })
+    }
+
     /// Anyone can write a list that is not sealed, so only an import accepts one.
     fn decode_list(&self, text: &str, requires_seal: bool) -> Result<InviteList, &'static str> {
         let decode = || {

@@ -3,7 +3,7 @@
 //! Each page has a module of its own, built with one feature, so that a viewer downloads no call code. The protocol is
 //! that of every other client: its state machine behind a [`TunnelRouter`](blindrelay_client_core::tunnel::TunnelRouter).
 
-#![cfg_attr(not(all(feature = "viewer", feature = "desk", feature = "source")), allow(dead_code, unused_imports))]
+#![cfg_attr(not(all(feature = "viewer", feature = "studio", feature = "source")), allow(dead_code, unused_imports))]
 
 mod access;
 #[cfg(any(feature = "source", feature = "desk"))]
@@ -20,6 +20,8 @@ mod packer;
 mod site;
 #[cfg(feature = "source")]
 mod source;
+#[cfg(feature = "studio")]
+mod studio;
 #[cfg(feature = "viewer")]
 mod viewer;
 
@@ -31,5 +33,7 @@ pub use self::desk::Desk;
 pub use self::media::{read_audio_config, read_video_codec};
 #[cfg(feature = "source")]
 pub use self::source::{check_invite, dial_invite};
+#[cfg(feature = "studio")]
+pub use self::studio::{Publisher, open_studio};
 #[cfg(feature = "viewer")]
 pub use self::viewer::Viewer;

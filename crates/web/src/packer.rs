@@ -3,13 +3,15 @@
 use blindrelay_e2ee::{Frame, FrameDescription, OutgoingFrame};
 use blindrelay_mpegts::{AudioCodec, CodecParameters, Picture, Program, VideoCodec};
 use blindrelay_proto::Track;
+use blindrelay_proto::bundle::MAX_LAYER_COUNT;
 
 /// Packs mono Opus, and H.264 in Annex B format without B-frames.
 #[derive(Default)]
 pub struct FramePacker {
     /// Whether the stream has video, which every frame states.
     pub has_video: bool,
-    picture_index: u16,
+    /// By rendition.
+    picture_indexes: [u16; MAX_LAYER_COUNT],
 }
 
 impl FramePacker {
@@ -18,13 +20,24 @@ impl FramePacker {
     }
 
     pub fn pack_picture(&mut self, timestamp_us: f64, is_keyframe: bool, payload: Vec<u8>) -> OutgoingFrame {
-        self.picture_index = self.picture_index.wrapping_add(1);
-        let picture = Picture { index: self.picture_index, decode_delay_us: 0 };
-        self.pack_frame(
-            Frame { track: Track::Video, is_keyframe, payload: payload.into() },
-            timestamp_us,
-            Some(picture),
-        )
+        self.pack_rendition(1, timestamp_us, is_keyframe, payload)
+    }
+
+    /// A sender refuses the result if `rendition` is out of range.
+    pub fn pack_rendition(
+        &mut self,
+        rendition: u8,
+        timestamp_us: f64,
+        is_keyframe: bool,
+        payload: Vec<u8>,
+    ) -> OutgoingFrame {
+        let index = &mut self.picture_indexes[usize::from(rendition) % MAX_LAYER_COUNT];
+        *index = index.wrapping_add(1);
+        let picture = Picture { index: *index, decode_delay_us: 0 };
+        let frame = Frame { track: Track::Video, is_keyframe, payload: payload.into() };
+        let mut frame = self.pack_frame(frame, timestamp_us, Some(picture));
+        frame.rendition = rendition;
+        frame
     }
 
     fn pack_frame(&self, frame: Frame, timestamp_us: f64, picture: Option<Picture>) -> OutgoingFrame {

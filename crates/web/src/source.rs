@@ -2,7 +2,7 @@
 
 use blindrelay_client_core::{CallNode, TrustHolder};
 use blindrelay_proto::text::{FormatError, Kind};
-use blindrelay_proto::{Entropy, Invite, Trust, UnixTime};
+use blindrelay_proto::{Entropy, Invite, Role, Trust, UnixTime};
 use wasm_bindgen::prelude::*;
 
 use crate::call::{CallParty, get_refusal_name};
@@ -10,11 +10,12 @@ use crate::clock::Clock;
 use crate::driver::read_clock;
 use crate::site::{parse_record, read_site_trust};
 
-/// Throws the name of a state unless the invite in `invite_text` can be dialed from the site of `manifest_text`.
+/// Returns whether the invite in `invite_text` leads to a studio. Throws the name of a state unless it can be dialed from
+/// the site of `manifest_text`.
 #[wasm_bindgen(js_name = checkInvite)]
-pub fn check_invite(invite_text: &str, manifest_text: &str) -> Result<(), String> {
-    read_invite(invite_text, manifest_text, read_clock(&mut Clock::default()).wall)?;
-    Ok(())
+pub fn check_invite(invite_text: &str, manifest_text: &str) -> Result<bool, String> {
+    let (invite, _) = read_invite(invite_text, manifest_text, read_clock(&mut Clock::default()).wall)?;
+    Ok(matches!(invite.pass.credential.get_unverified().role, Role::Publisher(_)))
 }
 
 /// Returns a source that dials. Throws as `checkInvite` does.

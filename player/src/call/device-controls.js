@@ -1,5 +1,6 @@
 // The buttons and menus for a party's own microphone, camera, screen and speaker.
 
+/** @import { DeviceKind } from "../media/devices.js" */
 /** @import { PartyWorker } from "./panel.js" */
 
 import { getElement, setShown, setText } from "../dom.js";
@@ -7,6 +8,8 @@ import { AudioGraph } from "../media/audio-graph.js";
 import { DeviceSlot, listDevices } from "../media/devices.js";
 
 const LEVEL_INTERVAL_MS = 80;
+
+/** @typedef {{ microphoneId: string, cameraId: string, isMuted: boolean, videoKind?: DeviceKind }} DeviceChoices */
 
 export class DeviceControls {
   /** @type {AudioGraph | undefined} */
@@ -84,6 +87,31 @@ export class DeviceControls {
       this.startAudio(),
     ]);
     return isOpen;
+  }
+
+  /** @returns {DeviceChoices} */
+  getChoices() {
+    const { microphone, camera } = this.#choices;
+    return {
+      microphoneId: microphone.value,
+      cameraId: camera.value,
+      isMuted: this.#isMuted,
+      videoKind: this.video.kind,
+    };
+  }
+
+  /**
+   * Opens exactly the devices of `choices`, and returns once the microphone is open or has failed.
+   * @param {DeviceChoices} choices
+   */
+  openChoices({ microphoneId, cameraId, isMuted, videoKind }) {
+    this.#choices.microphone.replaceChildren(new Option("", microphoneId));
+    this.#choices.camera.replaceChildren(new Option("", cameraId));
+    this.#isMuted = isMuted;
+    if (videoKind) {
+      this.video.openDevice(videoKind, cameraId);
+    }
+    return this.openMicrophone();
   }
 
   /** @param {boolean} isInCall At the end of a call, every device closes. */

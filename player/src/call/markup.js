@@ -10,63 +10,40 @@ const ICONS = {
 };
 
 /** @param {keyof ICONS} name */
-function formatIcon(name) {
+export function formatIcon(name) {
   return `<svg viewBox="0 0 24 24" aria-hidden="true"><path d="${ICONS[name]}"/><path class="slash" d="M4 3l16 18"/></svg>`;
 }
 
-export const PANEL_MARKUP = /* HTML */ `
-  <section id="panel" class="card" aria-label="Call">
-    <div id="stage">
-      <canvas id="picture" role="img" aria-label="The other party’s video" hidden></canvas>
-      <div id="status">
-        <div id="emblem">${formatIcon("phone")}</div>
-        <div role="status">
-          <h2 id="heading" tabindex="-1" dir="auto"></h2>
-          <p id="explanation"></p>
-        </div>
-        <p id="duration" role="timer" aria-label="Duration of the call"></p>
-      </div>
-      <video id="preview" aria-label="Your own video" muted playsinline hidden></video>
-    </div>
-    <p id="notice" class="notice" role="alert"></p>
-    <div id="controls">
-      <div id="toggles">
-        <button id="microphone">
-          ${formatIcon("microphone")}<span id="microphone-label"></span>
-          <meter id="level" aria-hidden="true"></meter>
-        </button>
-        <button id="camera">${formatIcon("camera")}<span id="camera-label"></span></button>
-        <button id="screen">${formatIcon("screen")}<span id="screen-label"></span></button>
-        <button id="show-devices" aria-expanded="false" aria-controls="devices">${formatIcon("devices")}Devices</button>
-      </div>
-      <div id="actions">
-        <button id="connect" class="positive" hidden>${formatIcon("phone")}<span id="connect-label"></span></button>
-        <button id="hang-up" class="negative" hidden>${formatIcon("phone")}<span id="hang-up-label"></span></button>
-      </div>
-    </div>
-    <div id="devices" class="fields" hidden>
-      <label
-        >Microphone
-        <select id="microphone-choice"></select
-      ></label>
-      <label
-        >Camera
-        <select id="camera-choice"></select
-      ></label>
-      <label id="speaker-field"
-        >Speaker
-        <select id="speaker-choice"></select
-      ></label>
-    </div>
-    <div id="safety" hidden>
-      ${formatIcon("lock")}
-      <p>
-        Safety code <output id="safety-code"></output>
-        <small>Read it to each other. If it differs, someone is between you: hang up.</small>
-        <small id="connection"></small>
-      </p>
-    </div>
-  </section>
+export const TOGGLES_MARKUP = /* HTML */ `
+  <div id="toggles">
+    <button id="microphone">
+      ${formatIcon("microphone")}<span id="microphone-label"></span>
+      <meter id="level" aria-hidden="true"></meter>
+    </button>
+    <button id="camera">${formatIcon("camera")}<span id="camera-label"></span></button>
+    <button id="screen">${formatIcon("screen")}<span id="screen-label"></span></button>
+    <button id="show-devices" aria-expanded="false" aria-controls="devices">${formatIcon("devices")}Devices</button>
+  </div>
+`;
+
+export const DEVICES_MARKUP = /* HTML */ `
+  <div id="devices" class="fields" hidden>
+    <label
+      >Microphone
+      <select id="microphone-choice"></select
+    ></label>
+    <label
+      >Camera
+      <select id="camera-choice"></select
+    ></label>
+    <label id="speaker-field"
+      >Speaker
+      <select id="speaker-choice"></select
+    ></label>
+  </div>
+`;
+
+export const CHAT_MARKUP = /* HTML */ `
   <section id="chat" class="card" aria-labelledby="chat-heading" hidden>
     <h2 id="chat-heading">Messages and files</h2>
     <ol id="messages" class="messages" aria-live="polite" aria-label="Messages" tabindex="0"></ol>
@@ -86,4 +63,40 @@ export const PANEL_MARKUP = /* HTML */ `
       <input id="attachment" type="file" multiple hidden />
     </form>
   </section>
+`;
+
+export const PANEL_MARKUP = /* HTML */ `
+  <section id="panel" class="card" aria-label="Call">
+    <p id="air" role="alert"></p>
+    <div id="stage">
+      <canvas id="picture" role="img" aria-label="The other party’s video" hidden></canvas>
+      <div id="status">
+        <div id="emblem">${formatIcon("phone")}</div>
+        <div role="status">
+          <h2 id="heading" tabindex="-1" dir="auto"></h2>
+          <p id="explanation"></p>
+        </div>
+        <p id="duration" role="timer" aria-label="Duration of the call"></p>
+      </div>
+      <video id="preview" aria-label="Your own video" muted playsinline hidden></video>
+    </div>
+    <p id="notice" class="notice" role="alert"></p>
+    <div id="controls">
+      ${TOGGLES_MARKUP}
+      <div id="actions">
+        <button id="connect" class="positive" hidden>${formatIcon("phone")}<span id="connect-label"></span></button>
+        <button id="hang-up" class="negative" hidden>${formatIcon("phone")}<span id="hang-up-label"></span></button>
+      </div>
+    </div>
+    ${DEVICES_MARKUP}
+    <div id="safety" hidden>
+      ${formatIcon("lock")}
+      <p>
+        Safety code <output id="safety-code"></output>
+        <small>Read it to each other. If it differs, someone is between you: hang up.</small>
+        <small id="connection"></small>
+      </p>
+    </div>
+  </section>
+  ${CHAT_MARKUP}
 `;

@@ -32,6 +32,9 @@ export type PartyEvent =
   /** The worker adds `callIndex`, which counts a reporter's calls. */
   | { type: "incoming"; invite: string; callIndex: number }
   | { type: "busyCaller"; invite: string }
+  /** From a studio to its guest, who answers with the timestamp from which its media may be broadcast. */
+  | { type: "airState"; request: number; isOnAir: boolean }
+  | { type: "airConfirmation"; request: number; startTimestampUs: number }
   | { type: "keyframeRequest" }
   | { type: "bitrate"; bitsPerSecond: number }
   | { type: "audioBitrate"; bitsPerSecond: number }

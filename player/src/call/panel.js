@@ -5,35 +5,16 @@
 /** @import { PartyHost } from "./party-host.js" */
 
 import { getElement, setShown, setText } from "../dom.js";
-import { VideoTrack } from "../video-track.js";
 import { ChatView } from "./chat-view.js";
 import { DeviceControls } from "./device-controls.js";
 import { PANEL_MARKUP } from "./markup.js";
+import { PeerPlayback, statistics } from "./peer-playback.js";
 
 /** @typedef {Pick<WorkerClient<PartyHost["methods"], PartyEvent>, "callMethod">} PartyWorker */
 
-/** A picture waits for its sound, but no longer than this behind the newest picture. */
-const MAX_VIDEO_DELAY_MS = 500;
-/** The jitter buffer reports several times within this. */
-const PLAYOUT_TIMEOUT_MS = 500;
-/** Video without a new picture for this long is hidden, so that it does not pass for live. */
-const VIDEO_TIMEOUT_MS = 3000;
 const PAGE_UPDATE_INTERVAL_MS = 250;
 /** @type {Record<string, string>} */
-const CARRIER_TEXTS = { webtransport: "UDP", websocket: "TCP, which suffers more from a bad connection" };
-
-/** Totals since the page was loaded, and the current call's estimates. */
-export const statistics = {
-  relay: "",
-  carrier: "",
-  missingFrameCount: 0,
-  receivedPictureCount: 0,
-  decodedPictureCount: 0,
-  shownPictureCount: 0,
-  decoderErrorCount: 0,
-  bitsPerSecond: 0,
-  playout: { positionMs: NaN, delayMs: 0, playedMs: 0, concealedMs: 0 },
-};
+export const CARRIER_TEXTS = { webtransport: "UDP", websocket: "TCP, which suffers more from a bad connection" };
 
 export class CallPanel {
   /** Is called by the green and by the red button. */
@@ -43,12 +24,8 @@ export class CallPanel {
   onDeviceChange = () => {};
   /** When the current call was first connected, on the page's clock. It stays through interruptions. */
   connectionTime = NaN;
-  #playoutTime = -Infinity;
-  #newestPictureMs = -Infinity;
-  #hasPeerVideo = false;
-  #unsupportedFormats = { audio: "", video: "", stream: "" };
   #lastPageUpdate = 0;
-  #video;
+  #playback;
   #worker;
 
   /**
@@ -60,8 +37,9 @@ export class CallPanel {
     this.#worker = worker;
     this.devices = new DeviceControls(worker, () => (this.#updatePage(), this.onDeviceChange()));
     this.chat = new ChatView(worker);
-    this.#video = new VideoTrack(getElement("picture", HTMLCanvasElement), statistics);
-    this.#video.onDecoderError = () => worker.callMethod("requireKeyframe");
+    this.#playback = new PeerPlayback(getElement("picture", HTMLCanvasElement), () =>
+      worker.callMethod("requireKeyframe"),
+    );
     // The second click of a double click would hit the button that has taken the first one's position.
     getElement("connect", HTMLElement).onclick = ({ detail }) => detail < 2 && this.onConnect();
     getElement("hang-up", HTMLElement).onclick = ({ detail }) => detail < 2 && this.onHangUp();
@@ -123,43 +101,17 @@ export class CallPanel {
         return this.devices.video.closeDevice(
           "This browser cannot encode the video as H.264. The call goes on without it.",
         );
-      case "video":
-        this.#newestPictureMs = event.timestamp / 1000;
-        this.#unsupportedFormats.video = "";
-        return this.#video.addPicture(event);
-      case "tracks":
-        this.#hasPeerVideo = event.hasVideo;
-        return event.hasVideo || this.#video.removeTrack();
-      case "playout":
-        this.#playoutTime = performance.now();
-        return (statistics.playout = event);
       case "callState":
         return this.#handleState(event);
-      case "unsupported":
-        return (this.#unsupportedFormats[event.track] = event.format);
-      case "carrier":
-        return (statistics.carrier = event.name);
-      case "relay":
-        return (statistics.relay = event.address);
-      case "gap":
-        return (statistics.missingFrameCount += event.frameCount);
-      case "bitrate":
-        return (statistics.bitsPerSecond = event.bitsPerSecond);
       default:
-        return "id" in event && this.chat.handleEvent(event);
+        return "id" in event ? this.chat.handleEvent(event) : this.#playback.handleEvent(event);
     }
   }
 
   /** Shows the picture that is due. Call it after each batch of events. */
   advancePlayback() {
-    const now = performance.now();
-    // It ignores the context's `outputLatency`: Firefox 153 deadlocked in pages that read it.
-    const audioPositionMs = statistics.playout.positionMs + now - this.#playoutTime;
-    const hasAudio = now < this.#playoutTime + PLAYOUT_TIMEOUT_MS && !Number.isNaN(audioPositionMs);
-    this.#video.advance(
-      hasAudio ? Math.max(audioPositionMs, this.#newestPictureMs - MAX_VIDEO_DELAY_MS) : this.#newestPictureMs,
-    );
-    if (now >= this.#lastPageUpdate + PAGE_UPDATE_INTERVAL_MS) {
+    this.#playback.advancePlayback();
+    if (performance.now() >= this.#lastPageUpdate + PAGE_UPDATE_INTERVAL_MS) {
       this.#updatePage();
     }
   }
@@ -182,9 +134,7 @@ export class CallPanel {
 
   #setDisconnected() {
     this.connectionTime = NaN;
-    this.#hasPeerVideo = false;
-    this.#unsupportedFormats = { audio: "", video: "", stream: "" };
-    this.#video.removeTrack();
+    this.#playback.discardMedia();
     this.chat.setConnected(false);
     setShown("safety", false);
     this.#updatePage();
@@ -192,25 +142,17 @@ export class CallPanel {
 
   #updatePage() {
     const now = (this.#lastPageUpdate = performance.now());
-    const hasPicture = this.#video.hasPicture && now < this.#video.presentationTime + VIDEO_TIMEOUT_MS;
-    setShown("picture", hasPicture);
+    setShown("picture", this.#playback.hasPicture);
     setText("duration", this.isConnected ? formatDuration(now - this.connectionTime) : "");
     setText(
       "connection",
       statistics.relay && `Through the relay ${statistics.relay}, over ${CARRIER_TEXTS[statistics.carrier]}.`,
     );
-    const { audio, video, stream } = this.#unsupportedFormats;
-    const format = audio || video || stream || this.#video.unsupportedCodec;
-    const isStalled = this.#hasPeerVideo && this.#video.hasPicture && !hasPicture;
-    const mediaProblem = format
-      ? `This browser cannot play what the other side sends. Its format is ${format}.`
-      : isStalled &&
-        document.body.dataset.state === "connected" &&
-        "The other side’s video does not get through at present.";
+    const mediaProblem = this.#playback.describeProblem(document.body.dataset.state === "connected");
     const isSuspended = this.isConnected && this.devices.audio?.context.state !== "running";
     const audioProblem =
       isSuspended && "The sound has stopped in both directions. Connect a speaker, and click on this page.";
-    setText("notice", this.devices.problem || audioProblem || mediaProblem || "");
+    setText("notice", this.devices.problem || audioProblem || mediaProblem);
   }
 }
 

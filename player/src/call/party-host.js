@@ -4,14 +4,26 @@
 /** @import { CallParty } from "../source/module.js" */
 /** @import { CallStateEvent, PartyEvent } from "./messages.js" */
 
-import { Driver, MANIFEST_REFRESH_INTERVAL_MS, STATES_WITHOUT_RELAY } from "../driver.js";
+import { Driver } from "../driver.js";
 import { LiveAudioDecoder } from "../media/audio-decoder.js";
 import { Uplink } from "../media/uplink.js";
+import { CALL_PROFILE, PictureEncoder } from "../media/video-encoder.js";
 import { postEvents } from "../rpc.js";
-import { fetchManifest, sleepWithJitter } from "../site.js";
 import { FileTransfers } from "./file-transfers.js";
+import { followManifest } from "./manifest-refresh.js";
+
+/** No picture is captured while the link is this far behind. Skipping one before the encoder costs no keyframe. */
+const MAX_BACKLOG_MS = 120;
+/** A guest goes on air this long after the page has said so. It exceeds the delay of a microphone or a camera. */
+const AIR_DELAY_US = 500_000;
 
 export class PartyHost {
+  videoProfile = CALL_PROFILE;
+  /**
+   * Gets each event first. The call ignores one for which it returns false.
+   * @type {(event: PartyEvent) => boolean}
+   */
+  filterEvent = () => true;
   /** @type {CallParty | undefined} */
   #party;
   /** @type {Driver<PartyEvent>} */
@@ -54,6 +66,11 @@ export class PartyHost {
       this.runCommand((party) => callIndex === this.#callIndex && party.acceptCall()),
     hangUp: () => this.#endCall((party) => party.hangUp()),
     stop: () => this.#endCall((party) => party.stop()),
+    /** Tells a studio that the page shows its `request`. */
+    confirmOnAir: (/** @type {number} */ request) =>
+      this.runCommand(
+        (party) => this.#uplink && party.confirmOnAir(request, this.#uplink.getTimestampUs() + AIR_DELAY_US),
+      ),
     sendText: (/** @type {string} */ text) => this.#runInCall((party) => party.sendText(text)),
     offerFile: (/** @type {File} */ file) => this.#runInCall(() => this.#files?.offerFile(file)),
     acceptFile: (/** @type {number} */ id) => this.runCommand((party) => party.acceptFile(id)),
@@ -61,7 +78,10 @@ export class PartyHost {
   };
 
   constructor() {
-    this.#followManifest();
+    followManifest(
+      () => this.#stateName,
+      (manifest) => this.runCommand((party) => party.mergeManifest(manifest)),
+    );
   }
 
   /** @param {CallParty} party It replaces one whose call has ended. */
@@ -100,19 +120,14 @@ export class PartyHost {
     this.#driver.runTurn();
   }
 
-  async #followManifest() {
-    for (;;) {
-      await sleepWithJitter(MANIFEST_REFRESH_INTERVAL_MS);
-      if (STATES_WITHOUT_RELAY.includes(this.#stateName)) {
-        const manifest = await fetchManifest();
-        this.runCommand((party) => party.mergeManifest(manifest));
-      }
-    }
+  /** Discards the other party's sound that has not been played. */
+  discardAudio() {
+    this.#audioDecoder?.discardMedia();
   }
 
   /** @param {PartyEvent[]} events */
   #handleEvents(events) {
-    const pageEvents = events.filter((event) => this.#handleEvent(event));
+    const pageEvents = events.filter((event) => this.filterEvent(event) && this.#handleEvent(event));
     this.#files?.readRequest();
     // During a call, the page needs the ticks for its video.
     if (pageEvents.length > 0 || this.#uplink) {
@@ -174,14 +189,20 @@ export class PartyHost {
         party.sendAudio(timestampUs, packet);
         this.#driver.runTurn();
       },
-      sendPicture: (...picture) => {
-        const isSent = party.sendPicture(...picture);
-        this.#driver.runTurn();
-        return isSent;
-      },
-      getBacklogMs: () => party.getBacklogMs(),
+      createVideoEncoder: (content) =>
+        new PictureEncoder(
+          content,
+          this.videoProfile,
+          (...picture) => {
+            if (!party.sendPicture(...picture)) {
+              this.#uplink?.requestKeyframe();
+            }
+            this.#driver.runTurn();
+          },
+          () => postEvents([{ type: "videoFailure" }]),
+        ),
+      isBacklogged: () => party.getBacklogMs() > MAX_BACKLOG_MS,
       requestPicture: () => postEvents([{ type: "pictureRequest" }]),
-      handleVideoFailure: () => postEvents([{ type: "videoFailure" }]),
     });
     this.methods.setVideo(this.#videoContent);
   }
@@ -189,6 +210,6 @@ export class PartyHost {
   #stopMedia() {
     this.#uplink?.close();
     this.#uplink = undefined;
-    this.#audioDecoder?.discardMedia();
+    this.discardAudio();
   }
 }

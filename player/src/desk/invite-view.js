@@ -2,11 +2,12 @@
 
 /** @import { PartyEvent } from "../call/messages.js" */
 /** @import { WorkerClient } from "../rpc.js" */
-/** @import { InviteRow } from "./messages.js" */
+/** @import { InviteRow } from "../credential/messages.js" */
 /** @import { methods } from "./worker.js" */
 
-import { createElement, getElement, setShown, setText } from "../dom.js";
-import { readRecordFile } from "./record-file.js";
+import { LinkView } from "../credential/link-view.js";
+import { readRecordFile } from "../credential/record-file.js";
+import { createElement, getElement, setText } from "../dom.js";
 import { describeError } from "./states.js";
 
 export class InviteView {
@@ -17,7 +18,7 @@ export class InviteView {
    * @type {Map<string, string>}
    */
   #names = new Map();
-  #link = getElement("link", HTMLInputElement);
+  #link = new LinkView(() => this.#nameField.focus());
   #nameField = getElement("invite-name", HTMLInputElement);
   #worker;
 
@@ -28,15 +29,6 @@ export class InviteView {
       event.preventDefault();
       this.#applyChange(() => this.#createInvite(this.#nameField.value.trim()));
     };
-    getElement("copy-link", HTMLElement).onclick = () => {
-      this.#link.select();
-      navigator.clipboard.writeText(this.#link.value).then(
-        () => setText("copy-link", "Copied"),
-        () =>
-          setText("invite-notice", "The browser refused to copy. The link is selected, so copy it with the keyboard."),
-      );
-    };
-    getElement("dismiss-link", HTMLElement).onclick = () => (this.#showLink("", ""), this.#nameField.focus());
     getElement("export", HTMLElement).onclick = async () => {
       const href = URL.createObjectURL(new Blob([await worker.callMethod("exportInvites"), "\n"]));
       createElement("a", { href, download: "reporter.invites" }).click();
@@ -77,20 +69,8 @@ export class InviteView {
   /** @param {string} name */
   async #createInvite(name) {
     const dayCount = Number(getElement("invite-days", HTMLSelectElement).value);
-    this.#showLink(name, `${this.callUrl}#${await this.#worker.callMethod("createInvite", name, dayCount)}`);
+    this.#link.showLink(name, `${this.callUrl}#${await this.#worker.callMethod("createInvite", name, dayCount)}`);
     this.#nameField.value = "";
-    getElement("copy-link", HTMLElement).focus();
-  }
-
-  /**
-   * @param {string} name
-   * @param {string} link
-   */
-  #showLink(name, link) {
-    this.#link.value = link;
-    setText("link-name", name);
-    setText("copy-link", "Copy");
-    setShown("new-link", link !== "");
   }
 
   /** @param {InviteRow} row */

@@ -44,16 +44,30 @@ export class AudioGraph {
   #microphone;
   /** @type {AudioBufferSourceNode | undefined} */
   #tone;
+  /** @type {AudioWorkletNode | undefined} */
+  #playout;
 
   /** Starts the worklets, and returns their ports for the worker. */
   async startWorklets() {
     await this.context.audioWorklet.addModule(new URL("worklet.js", import.meta.url));
+    this.#playout = new AudioWorkletNode(this.context, "playout", { numberOfInputs: 0, outputChannelCount: [1] });
+    this.#playout.connect(this.context.destination);
+    return { capturePort: this.#createCapture().port, playoutPort: this.#playout.port };
+  }
+
+  /** Returns the port of a second capture, of the microphone together with the playout. The worklets must have started. */
+  createMixPort() {
+    const capture = this.#createCapture();
+    this.#playout?.connect(capture);
+    return capture.port;
+  }
+
+  #createCapture() {
     const capture = new AudioWorkletNode(this.context, "capture", { outputChannelCount: [1] });
-    const playout = new AudioWorkletNode(this.context, "playout", { numberOfInputs: 0, outputChannelCount: [1] });
+    this.#input.connect(capture);
     // A browser may skip a node that leads nowhere. The capture's output is silent.
-    this.#input.connect(capture).connect(this.context.destination);
-    playout.connect(this.context.destination);
-    return { capturePort: capture.port, playoutPort: playout.port };
+    capture.connect(this.context.destination);
+    return capture;
   }
 
   /** @param {MediaStreamTrack | undefined} track */

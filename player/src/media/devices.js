@@ -4,6 +4,8 @@
 
 const AUDIO_CONSTRAINTS = { echoCancellation: true, noiseSuppression: true, autoGainControl: true, channelCount: 1 };
 const CAMERA_CONSTRAINTS = { width: 1280, height: 720, frameRate: 30 };
+/** The page's own tab shows what is not meant for the other side. */
+const SCREEN_OPTIONS = { video: { frameRate: 10 }, selfBrowserSurface: "exclude" };
 
 /**
  * Returns why a device did not open, and what to do about it.
@@ -54,7 +56,7 @@ export class DeviceSlot {
     }
     try {
       const stream = await (kind === "screen"
-        ? navigator.mediaDevices.getDisplayMedia({ video: { frameRate: 10 } })
+        ? navigator.mediaDevices.getDisplayMedia(SCREEN_OPTIONS)
         : navigator.mediaDevices.getUserMedia(
             kind === "camera"
               ? { video: { ...CAMERA_CONSTRAINTS, ...choice } }

@@ -1,33 +1,35 @@
 // A worker's outgoing media: it takes samples from the capture worklet and pictures from the page, and encodes both at
 // the rate that the link carries.
 
-/** @import { Content } from "./video-encoder.js" */
+/** @import { Content, PictureEncoder } from "./video-encoder.js" */
 
 import { MicrophoneEncoder } from "./audio-encoder.js";
-import { PictureEncoder } from "./video-encoder.js";
 
 /** The rate of all media until the link has stated one. */
 const INITIAL_BITRATE = 250_000;
-/** No picture is captured while the link is this far behind. Skipping one before the encoder costs no keyframe. */
-const MAX_BACKLOG_MS = 120;
+
+/**
+ * @typedef {Pick<PictureEncoder, "pictureIntervalMs" | "isBusy" | "setBitrate" | "requestKeyframe" | "close">
+ *   & { encodePicture(frame: VideoFrame, timestampUs: number): unknown }} VideoOutput
+ */
 
 /**
  * @typedef {object} MediaSink
  * @property {(timestampUs: number, packet: Uint8Array, nominalLength: number) => void} sendAudio
- * @property {(timestampUs: number, isKeyframe: boolean, picture: Uint8Array) => boolean} sendPicture Returns whether it is sent.
- * @property {() => number} getBacklogMs
+ * @property {(content: Content) => VideoOutput} createVideoEncoder
+ * @property {() => boolean} isBacklogged No picture is captured while it returns true.
  * @property {() => void} requestPicture Makes the page call `addPicture` once.
- * @property {() => void} handleVideoFailure
  */
 
 /** It captures from its construction until `close`. */
 export class Uplink {
   #bitrate = INITIAL_BITRATE;
-  /** @type {PictureEncoder | undefined} */
+  /** @type {VideoOutput | undefined} */
   #video;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #timer;
   #isPictureRequested = false;
+  #pictureTimestampUs = -Infinity;
   #audio;
   #sink;
 
@@ -55,15 +57,14 @@ export class Uplink {
   setVideo(content) {
     this.#video?.close();
     clearTimeout(this.#timer);
-    this.#video =
-      content &&
-      new PictureEncoder(
-        content,
-        (...picture) => this.#sink.sendPicture(...picture) || this.requestKeyframe(),
-        this.#sink.handleVideoFailure,
-      );
+    this.#video = content && this.#sink.createVideoEncoder(content);
     this.setBitrate(this.#bitrate);
     this.#runTimer(performance.now());
+  }
+
+  /** Returns the timestamp of what is captured now. */
+  getTimestampUs() {
+    return this.#audio.getTimestampUs();
   }
 
   requestKeyframe() {
@@ -74,7 +75,9 @@ export class Uplink {
   addPicture(frame) {
     this.#isPictureRequested = false;
     if (frame) {
-      this.#video?.encodePicture(frame, this.#audio.getTimestampUs());
+      // The audio clock can step back by its jitter.
+      this.#pictureTimestampUs = Math.max(this.getTimestampUs(), this.#pictureTimestampUs + 1000);
+      this.#video?.encodePicture(frame, this.#pictureTimestampUs);
     }
   }
 
@@ -91,7 +94,7 @@ export class Uplink {
     if (!this.#video) {
       return;
     }
-    if (!this.#isPictureRequested && !this.#video.isBusy && this.#sink.getBacklogMs() <= MAX_BACKLOG_MS) {
+    if (!this.#isPictureRequested && !this.#video.isBusy && !this.#sink.isBacklogged()) {
       this.#isPictureRequested = true;
       this.#sink.requestPicture();
     }

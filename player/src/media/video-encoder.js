@@ -5,49 +5,60 @@ import { copyChunk } from "./audio-encoder.js";
 /** Constrained Baseline at level 4, which allows 1080p. */
 const CODEC = "avc1.42e028";
 const MIN_BITRATE = 40_000;
-const MAX_BITRATE = 1_500_000;
 const KEYFRAME_INTERVAL_MS = 10_000;
 /** A keyframe costs as much as many other pictures, so a request for the next waits this long. */
 const MIN_KEYFRAME_INTERVAL_MS = 500;
 /** Some encoders restart with each configuration, so a higher bitrate applies only from this factor on. */
 const MIN_INCREASE_RATIO = 1.2;
 const MAX_QUEUED_COUNT = 2;
-/** The audio waits behind a keyframe, so a camera's picture is halved until one takes at most this long at the bitrate. */
-const MAX_KEYFRAME_DURATION_S = 0.4;
 const MAX_HALVING_COUNT = 4;
-/** An encoder exceeds its bitrate for pictures that it cannot compress further. This much excess, as of a keyframe, is allowed. */
-const MAX_EXCESS_MS = 250;
 
-/** The steps for each kind of content. A screen keeps its text readable, and gives up its frame rate instead. */
-const LADDERS = {
-  camera: [
-    { minBitrate: 0, maxPixelCount: 320 * 180, framerate: 15 },
-    { minBitrate: 160_000, maxPixelCount: 480 * 270, framerate: 30 },
-    { minBitrate: 400_000, maxPixelCount: 640 * 360, framerate: 30 },
-    { minBitrate: 1_000_000, maxPixelCount: 960 * 540, framerate: 30 },
-  ],
-  screen: [
-    { minBitrate: 0, maxPixelCount: 1280 * 720, framerate: 3 },
-    { minBitrate: 300_000, maxPixelCount: 1920 * 1080, framerate: 5 },
-    { minBitrate: 1_000_000, maxPixelCount: 1920 * 1080, framerate: 10 },
-  ],
+/** @typedef {"camera" | "screen"} Content */
+
+/**
+ * @typedef {object} Profile
+ * @property {Record<Content, { minBitrate: number, maxPixelCount: number, framerate: number }[]>} ladders A screen keeps
+ *   its text readable, and gives up its frame rate instead.
+ * @property {number} maxBitrate
+ * @property {number} maxExcessMs An encoder exceeds its bitrate for pictures that it cannot compress further. This much
+ *   excess, as of a keyframe, is allowed.
+ * @property {number} maxKeyframeDurationS The audio waits behind a keyframe, so a camera's picture is halved until one
+ *   takes at most this long at the bitrate.
+ */
+
+/** @type {Profile} */
+export const CALL_PROFILE = {
+  ladders: {
+    camera: [
+      { minBitrate: 0, maxPixelCount: 320 * 180, framerate: 15 },
+      { minBitrate: 160_000, maxPixelCount: 480 * 270, framerate: 30 },
+      { minBitrate: 400_000, maxPixelCount: 640 * 360, framerate: 30 },
+      { minBitrate: 1_000_000, maxPixelCount: 960 * 540, framerate: 30 },
+    ],
+    screen: [
+      { minBitrate: 0, maxPixelCount: 1280 * 720, framerate: 3 },
+      { minBitrate: 300_000, maxPixelCount: 1920 * 1080, framerate: 5 },
+      { minBitrate: 1_000_000, maxPixelCount: 1920 * 1080, framerate: 10 },
+    ],
+  },
+  maxBitrate: 1_500_000,
+  maxExcessMs: 250,
+  maxKeyframeDurationS: 0.4,
 };
-
-/** @typedef {keyof LADDERS} Content */
 
 /**
  * Returns the configuration for pictures of `width` × `height`.
  * @param {Content} content
+ * @param {Profile} profile
  * @param {number} bitrate
  * @param {number} width
  * @param {number} height
  * @param {number} keyframeBitsPerPixel
  * @returns {VideoEncoderConfig}
  */
-function createVideoConfig(content, bitrate, width, height, keyframeBitsPerPixel) {
-  const { maxPixelCount = 0, framerate } = LADDERS[content].findLast(({ minBitrate }) => bitrate >= minBitrate) ?? {};
-  const excess =
-    content === "camera" ? (keyframeBitsPerPixel * maxPixelCount) / (bitrate * MAX_KEYFRAME_DURATION_S) : 1;
+function createVideoConfig(content, { ladders, maxKeyframeDurationS }, bitrate, width, height, keyframeBitsPerPixel) {
+  const { maxPixelCount = 0, framerate } = ladders[content].findLast(({ minBitrate }) => bitrate >= minBitrate) ?? {};
+  const excess = content === "camera" ? (keyframeBitsPerPixel * maxPixelCount) / (bitrate * maxKeyframeDurationS) : 1;
   const halvingCount = Math.min(Math.ceil(Math.log2(Math.max(excess, 1))), MAX_HALVING_COUNT);
   const scale = Math.min(1, Math.sqrt(maxPixelCount / 2 ** halvingCount / (width * height)));
   const scaleLength = (/** @type {number} */ length) => Math.max(16, 2 * Math.round((length * scale) / 2));
@@ -61,25 +72,31 @@ export class PictureEncoder {
   #bitrate = MIN_BITRATE;
   #lastKeyframeMs = -Infinity;
   #isKeyframeRequested = false;
-  #lastTimestampUs = -Infinity;
   /** When the output so far would have left at the bitrate. */
   #drainTime = 0;
   #keyframeBitsPerPixel = 0;
   #content;
+  #profile;
   #encoder;
 
   /**
    * @param {Content} content
+   * @param {Profile} profile
    * @param {(timestampUs: number, isKeyframe: boolean, picture: Uint8Array) => void} handlePicture
    * @param {() => void} handleFailure
    */
-  constructor(content, handlePicture, handleFailure) {
+  constructor(content, profile, handlePicture, handleFailure) {
     this.#content = content;
+    this.#profile = profile;
     this.#encoder = new VideoEncoder({
       output: (chunk) => {
         this.#drainTime = Math.max(this.#drainTime, performance.now()) + (8000 * chunk.byteLength) / this.#bitrate;
         // A small picture does not fill the bitrate, which then grows slowly. So only a great excess counts.
-        if (chunk.type === "key" && this.config && 8 * chunk.byteLength > 2 * MAX_KEYFRAME_DURATION_S * this.#bitrate) {
+        if (
+          chunk.type === "key" &&
+          this.config &&
+          8 * chunk.byteLength > 2 * profile.maxKeyframeDurationS * this.#bitrate
+        ) {
           // The maximum keeps the size from alternating, since a smaller picture has more bits for each pixel.
           const bitsPerPixel = (8 * chunk.byteLength) / (this.config.width * this.config.height);
           this.#keyframeBitsPerPixel = Math.max(this.#keyframeBitsPerPixel, bitsPerPixel);
@@ -95,13 +112,16 @@ export class PictureEncoder {
   }
 
   get isBusy() {
-    return this.#encoder.encodeQueueSize >= MAX_QUEUED_COUNT || this.#drainTime > performance.now() + MAX_EXCESS_MS;
+    return (
+      this.#encoder.encodeQueueSize >= MAX_QUEUED_COUNT ||
+      this.#drainTime > performance.now() + this.#profile.maxExcessMs
+    );
   }
 
   /** @param {number} bitrate */
   setBitrate(bitrate) {
-    const limited = Math.round(Math.max(MIN_BITRATE, Math.min(bitrate, MAX_BITRATE)));
-    if (limited < this.#bitrate || limited >= Math.min(this.#bitrate * MIN_INCREASE_RATIO, MAX_BITRATE)) {
+    const limited = Math.round(Math.max(MIN_BITRATE, Math.min(bitrate, this.#profile.maxBitrate)));
+    if (limited < this.#bitrate || limited >= Math.min(this.#bitrate * MIN_INCREASE_RATIO, this.#profile.maxBitrate)) {
       this.#bitrate = limited;
     }
   }
@@ -120,6 +140,7 @@ export class PictureEncoder {
     }
     const config = createVideoConfig(
       this.#content,
+      this.#profile,
       this.#bitrate,
       frame.displayWidth,
       frame.displayHeight,
@@ -134,12 +155,7 @@ export class PictureEncoder {
     if (keyFrame) {
       [this.#lastKeyframeMs, this.#isKeyframeRequested] = [performance.now(), false];
     }
-    // The audio clock can step back by its jitter.
-    this.#lastTimestampUs = Math.max(timestampUs, this.#lastTimestampUs + 1000);
-    const stamped = new VideoFrame(frame, {
-      timestamp: this.#lastTimestampUs,
-      duration: this.pictureIntervalMs * 1000,
-    });
+    const stamped = new VideoFrame(frame, { timestamp: timestampUs, duration: this.pictureIntervalMs * 1000 });
     this.#encoder.encode(stamped, { keyFrame });
     stamped.close();
   }

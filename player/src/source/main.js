@@ -7,7 +7,8 @@ import { CallPanel } from "../call/panel.js";
 import { findObstacle } from "../call/states.js";
 import { decodeEscapes, getElement, setShown, takeFragment } from "../dom.js";
 import { WorkerClient } from "../rpc.js";
-import { CONNECT_LABELS, STATE_TEXTS } from "./states.js";
+import { AirView } from "./air-view.js";
+import { CONNECT_LABELS, describeState } from "./states.js";
 
 /** A source that waits on a busy line dials again after this time. */
 const REDIAL_DELAY_MS = 500;
@@ -26,6 +27,7 @@ const firstInvite = takeFragment();
 /** @type {WorkerClient<typeof methods, PartyEvent>} */
 const worker = new WorkerClient(new URL("worker.js", import.meta.url));
 const panel = new CallPanel(worker);
+const air = new AirView(worker, panel);
 let stateName = "loading";
 /** From the press of the green button to the end of the call. */
 let isActive = false;
@@ -37,7 +39,8 @@ function showState(name = stateName) {
   stateName = name;
   const connect = CONNECT_LABELS.get(name);
   const hasDevices = isActive || connect !== undefined;
-  panel.showState(name, STATE_TEXTS[name] ?? [name, ""], { connect, hangUp: isActive ? "Hang up" : "", hasDevices });
+  panel.showState(name, describeState(name, air.isGuest), { connect, hangUp: isActive ? "Hang up" : "", hasDevices });
+  air.updateView();
   setShown("invite-form", !hasDevices && !SITE_STATES.includes(name));
 }
 
@@ -51,7 +54,7 @@ function endCall(name) {
 
 /** @param {string} text */
 function setInvite(text) {
-  return worker.callMethod("setInvite", text).then(() => endCall("ready"), endCall);
+  return worker.callMethod("setInvite", text).then((isGuest) => ((air.isGuest = isGuest), endCall("ready")), endCall);
 }
 
 function dialInvite() {
@@ -82,6 +85,8 @@ worker.handleEvents = (events) => {
     }
     if (isActive && event.type === "callState") {
       handleState(event);
+    } else if (isActive && event.type === "airState") {
+      air.handleAirState(event);
     }
   }
   panel.advancePlayback();

@@ -5,7 +5,7 @@ import { COMMON_TEXTS } from "../call/states.js";
 const ASK_FOR_LINK = "Ask the reporter for a new link.";
 
 /** @type {typeof COMMON_TEXTS} */
-export const STATE_TEXTS = {
+const STATE_TEXTS = {
   ...COMMON_TEXTS,
   ready: [
     "Call the reporter",
@@ -40,6 +40,28 @@ export const STATE_TEXTS = {
   "damaged-invite": ["This link is incomplete or damaged", "Paste the whole link below. Its last letters are “end”."],
   "not-an-invite": ["This is not a link to a call", "Paste the link that the reporter sent you below."],
 };
+
+/** @type {typeof COMMON_TEXTS} */
+const GUEST_TEXTS = {
+  ready: [
+    "Join a broadcast as a guest",
+    "You wait off air, and this page tells you when the editor puts you on air. Headphones give the best sound.",
+  ],
+  connected: ["In the studio", "You hear the editor, but not yourself."],
+  busy: ["The studio has another guest", "You can wait on the line."],
+  unanswered: ["The editor did not let you in", "You can try again."],
+};
+
+/**
+ * @param {string} name
+ * @param {boolean} isGuest Whether the invite leads to a studio.
+ * @returns {[string, string]}
+ */
+export function describeState(name, isGuest) {
+  const [heading, explanation] = (isGuest && GUEST_TEXTS[name]) || STATE_TEXTS[name] || [name, ""];
+  const adaptText = (/** @type {string} */ text) => (isGuest ? text.replaceAll("reporter", "editor") : text);
+  return [adaptText(heading), adaptText(explanation)];
+}
 
 /** The label of the green button, in the states that have it. */
 export const CONNECT_LABELS = new Map([

@@ -13,13 +13,14 @@ let [invite, manifest] = ["", ""];
 export const methods = {
   ...host.methods,
   /**
-   * Contacts no relay. Throws the name of a state if `text` cannot be dialed.
+   * Returns whether `text` leads to a studio, and contacts no relay. Throws the name of a state if it cannot be dialed.
    * @param {string} text
    */
   async setInvite(text) {
     [manifest] = await Promise.all([fetchManifest(), loading]);
-    checkInvite(text, manifest);
+    const isStudio = checkInvite(text, manifest);
     invite = text;
+    return isStudio;
   },
   dialInvite: () => host.setParty(dialInvite(invite, manifest, HAS_WEB_TRANSPORT)),
 };

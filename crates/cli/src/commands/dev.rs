@@ -22,7 +22,7 @@ use super::authority::{Authority, AuthorityOptions, OrganizationOptions};
 use super::channel::create_channel;
 use super::credential::{CredentialRequest, StagedCredential};
 use super::delivery::SecretDestination;
-use super::dev_sites::{Links, Sites};
+use super::dev_sites::{Links, SecretPaths, Sites};
 use super::invite::{ReporterOptions, create_invite};
 use super::manifest::{create_manifest, format_node_counts};
 use super::organization::create_organization;
@@ -58,7 +58,7 @@ pub struct DevOptions {
     /// The number of key distributors; with 0, the publisher admits the viewers
     #[arg(long, value_name = "COUNT", default_value_t = 2, value_parser = clap::value_parser!(u8).range(..=16))]
     distributors: u8,
-    /// The built web player, with the sites call and desk beside it [default: player beside this program, or dist/player]
+    /// The built web player, with the sites call, desk and studio beside it [default: player beside this program, or dist/player]
     #[arg(long, value_name = "DIRECTORY")]
     player: Option<PathBuf>,
 }
@@ -91,10 +91,16 @@ pub async fn run_dev_cluster(context: &Context, options: DevOptions) -> Result<(
     }
     let (identity, socket) = (Identity::generate(&mut entropy), Socket::bind(bind_address)?);
     let contact = Contact { address: socket.local_address(), key: identity.public().exchange };
-    let (node_address, limits) = (contact.address, Limits::DEFAULT);
-    let gateway =
-        Gateway::start(GatewayConfig { bind_address, node_address, certificate: None, limits, thread_count: 1 })?;
-    let alternatives = vec![create_endpoint(gateway.local_address())];
+    let mut gateways = Vec::new();
+    let mut start_gateway = |node_address| -> Result<_> {
+        let limits = Limits::DEFAULT;
+        let config = GatewayConfig { bind_address, node_address, certificate: None, limits, thread_count: 1 };
+        let gateway = Gateway::start(config)?;
+        let alternatives = vec![create_endpoint(gateway.local_address())];
+        gateways.push(gateway);
+        Ok(alternatives)
+    };
+    let alternatives = start_gateway(contact.address)?;
     hosts.roster.push(RosterEntry { alternatives, ..RosterEntry::new(contact, identity.public().signing) });
 
     let mut authority = open_authority(context)?;
@@ -105,7 +111,8 @@ pub async fn run_dev_cluster(context: &Context, options: DevOptions) -> Result<(
         let (signer, socket) = (CredentialFile::load(format!("{name}.key"))?.signer, Socket::bind(bind_address)?);
         let keys = signer.identity.public();
         let contact = Contact { address: socket.local_address(), key: keys.exchange };
-        hosts.distributors.push(DistributorEntry::new(contact, keys.signing));
+        let alternatives = start_gateway(contact.address)?;
+        hosts.distributors.push(DistributorEntry { alternatives, ..DistributorEntry::new(contact, keys.signing) });
         distributor_setups.push((signer, socket));
     }
 
@@ -119,7 +126,13 @@ pub async fn run_dev_cluster(context: &Context, options: DevOptions) -> Result<(
     }
     let roster = RosterService::start(identity, trust, socket, Path::new(DATABASE_PATH))?;
     create_ticket_and_invite(context).await?;
-    let links = sites.start_servers(TICKET_PATH, INVITE_PATH, REPORTER_PATH, "reporter.invites")?;
+    let links = sites.start_servers(&SecretPaths {
+        ticket: TICKET_PATH,
+        invite: INVITE_PATH,
+        reporter: REPORTER_PATH,
+        invite_list: "reporter.invites",
+        publisher: "publisher.key",
+    })?;
     print_commands(context, directory.path(), &node_counts, links)?;
     tokio::select! {
         () = signals.wait_for_signal() => {}
@@ -216,6 +229,9 @@ fn print_commands(context: &Context, directory: &Path, node_counts: &str, links:
             super::dev_sites::get_build_command()
         ),
     };
+    if let Some(link) = &links.studio {
+        text += &format!("\nTo broadcast your own camera instead, open the editor's studio:\n\n{link}\n");
+    }
     if let Some((desk, call)) = links.desk.as_ref().zip(links.call.as_ref()) {
         text += &format!(
             "\nTo call in a browser, open the reporter's desk:\n\n{desk}\n\nand the source's link:\n\n{call}\n"
@@ -229,6 +245,7 @@ fn print_commands(context: &Context, directory: &Path, node_counts: &str, links:
         "link": links.player,
         "call_link": links.call,
         "desk_link": links.desk,
+        "studio_link": links.studio,
     });
     Ok(context.output.print_result(value, text)?)
 }

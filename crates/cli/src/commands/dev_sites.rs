@@ -40,6 +40,16 @@ pub struct Links {
     pub player: Option<String>,
     pub call: Option<String>,
     pub desk: Option<String>,
+    pub studio: Option<String>,
+}
+
+/// The files whose contents go into the links.
+pub struct SecretPaths {
+    pub ticket: &'static str,
+    pub invite: &'static str,
+    pub reporter: &'static str,
+    pub invite_list: &'static str,
+    pub publisher: &'static str,
 }
 
 /// The files of the built sites.
@@ -47,11 +57,12 @@ pub struct Links {
 pub struct Sites {
     player: Option<Site>,
     call_and_desk: Option<(Site, Site)>,
+    studio: Option<Site>,
 }
 
 impl Sites {
     /// Reads the player in `directory`, or else looks where a release archive, a package and the build script put it. The sites
-    /// `call` and `desk` are beside it.
+    /// `call`, `desk` and `studio` are beside it.
     pub fn load(directory: Option<PathBuf>) -> Result<Self> {
         let has_player = |directory: &PathBuf| directory.join(MODULE_NAME).is_file();
         if let Some(directory) = directory.as_ref().filter(|directory| !has_player(directory)) {
@@ -68,25 +79,32 @@ impl Sites {
         };
         let read_site = |path: PathBuf| path.join("index.html").is_file().then(|| Site::read_files(&path)).transpose();
         let call_and_desk = read_site(directory.join("../call"))?.zip(read_site(directory.join("../desk"))?);
-        Ok(Self { player: read_site(directory)?, call_and_desk })
+        let studio = read_site(directory.join("../studio"))?;
+        Ok(Self { player: read_site(directory)?, call_and_desk, studio })
     }
 
-    /// Serves the sites on loopback, and returns links with the secrets in the files of the working directory.
-    pub fn start_servers(self, ticket: &str, invite: &str, credential: &str, invite_list: &str) -> Result<Links> {
+    /// Serves the sites on loopback, and returns links with the secrets in the files at `paths`.
+    pub fn start_servers(self, paths: &SecretPaths) -> Result<Links> {
         let format_link = |url: &str, paths: &[&str]| -> Result<_> {
             let texts = paths.iter().map(|path| Ok(std::fs::read_to_string(path)?.trim().to_owned()));
             Ok(Some(format!("{url}#{}", texts.collect::<Result<Vec<_>>>()?.join("&"))))
         };
         let mut links = Links::default();
         if let Some(player) = self.player {
-            links.player = format_link(&player.start_server()?, &[ticket])?;
+            links.player = format_link(&player.start_server()?, &[paths.ticket])?;
         }
-        if let Some((call, mut desk)) = self.call_and_desk {
+        if let Some((call, desk)) = self.call_and_desk {
             let call_url = call.start_server()?;
             let settings = json!({ "callUrl": call_url, "isDemo": true }).to_string();
-            desk.0.insert("/settings.json".to_owned(), ("application/json", settings.into()));
-            links.call = format_link(&call_url, &[invite])?;
-            links.desk = format_link(&desk.start_server()?, &[credential, invite_list])?;
+            let start_server = |mut site: Site| {
+                site.0.insert("/settings.json".to_owned(), ("application/json", settings.clone().into()));
+                site.start_server()
+            };
+            links.call = format_link(&call_url, &[paths.invite])?;
+            links.desk = format_link(&start_server(desk)?, &[paths.reporter, paths.invite_list])?;
+            if let Some(studio) = self.studio {
+                links.studio = format_link(&start_server(studio)?, &[paths.publisher])?;
+            }
         }
         Ok(links)
     }

@@ -18,6 +18,17 @@ const MAX_NAME_LENGTH: usize = 200;
 /// The hash of a file's last chunk and of the digest before that, which starts as zeros.
 pub type Digest = [u8; 32];
 
+/// What a studio and its guest tell each other. The studio broadcasts only what the guest has captured knowingly.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(clippy::exhaustive_enums, reason = "a party that ignores a message misleads its user")]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum AirMessage {
+    /// Whether the guest is on air. The studio numbers each `request`.
+    State { request: u32, is_on_air: bool },
+    /// The guest shows `request`, and its frames from the presentation time `start_time_us` on may be broadcast.
+    Confirmation { request: u32, start_time_us: u64 },
+}
+
 #[derive(Serialize, Deserialize)]
 pub enum Body {
     Text(String),
@@ -31,6 +42,7 @@ pub enum Body {
     Progress(u64),
     Confirmation,
     Cancellation,
+    Air(AirMessage),
 }
 
 impl Body {

@@ -15,7 +15,7 @@ use blindrelay_proto::id::hash_parts;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-pub use self::message::is_chat_frame;
+pub use self::message::{AirMessage, is_chat_frame};
 use self::message::{Body, Digest, Message, sanitize_file_name};
 
 /// The most bytes of a text message.
@@ -133,6 +133,7 @@ pub struct Chat {
     files: BTreeMap<ItemId, File>,
     outbox: VecDeque<Message>,
     events: VecDeque<ChatEvent>,
+    air_message: Option<AirMessage>,
 }
 
 impl Chat {
@@ -148,6 +149,16 @@ impl Chat {
         self.unconfirmed_texts.insert(id);
         self.queue_message(id, Body::Text(text));
         Ok(id)
+    }
+
+    /// Queues `message` in the order of the texts.
+    pub fn send_air_message(&mut self, message: AirMessage) {
+        self.queue_reply(ItemId(0), Body::Air(message));
+    }
+
+    /// Returns the other party's newest [`AirMessage`], once.
+    pub fn take_air_message(&mut self) -> Option<AirMessage> {
+        self.air_message.take()
     }
 
     /// Offers a file of `length` bytes, which [`get_file_request`](Self::get_file_request) asks for once it is accepted.
@@ -241,6 +252,7 @@ impl Chat {
             }
             Body::Confirmation if self.find_file(id, false, Phase::Ended).is_some() => self.complete_file(id),
             Body::Cancellation => self.fail_file(id, ChatFailure::PeerCancelled),
+            Body::Air(message) => self.air_message = Some(message),
             _ => {}
         }
     }
@@ -248,6 +260,7 @@ impl Chat {
     /// Fails everything that is pending. Call it at the end of each call, so that nothing reaches the next caller.
     pub fn end_call(&mut self) {
         self.outbox.clear();
+        self.air_message = None;
         let ids =
             std::mem::take(&mut self.unconfirmed_texts).into_iter().chain(std::mem::take(&mut self.files).into_keys());
         self.events.extend(ids.map(|id| ChatEvent::Failed { id, failure: ChatFailure::CallEnded }));

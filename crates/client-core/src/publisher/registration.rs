@@ -8,6 +8,26 @@ use super::broadcast::Broadcast;
 use super::{PublisherEnd, PublisherNode, STATE_TIMEOUT};
 
 impl PublisherNode {
+    /// Turns a standby into a publisher that replaces the channel's current one, and ends when it is superseded.
+    pub fn take_over(&mut self) {
+        self.takeover = Takeover::Immediate;
+    }
+
+    /// Does the same if the roster's highest incarnation has `incarnation_number`. So a restarted application replaces its
+    /// own previous run without waiting for its silence, and nobody else's. Call it before each `advance`.
+    pub fn take_over_from(&mut self, now: Instant, incarnation_number: u64) {
+        if self.watcher.get_highest_incarnation(now).is_some_and(|highest| highest.number == incarnation_number) {
+            self.take_over();
+        }
+    }
+
+    /// Tells the viewers of `rendition` that it has no more frames for now, so that they change without a timeout.
+    pub fn stop_rendition(&mut self, rendition: u8) {
+        if let Some(broadcast) = &mut self.broadcast {
+            broadcast.sender.stop_rendition(rendition);
+        }
+    }
+
     pub(super) fn handle_announcement(&mut self, now: Now, signed: &Delegated<StreamHeader>) {
         let Some(broadcast) = &self.broadcast else { return };
         let is_newer = |header: &StreamHeader| {

@@ -154,6 +154,11 @@ impl Registration {
         }
     }
 
+    /// Returns the highest incarnation that a node has reported.
+    pub fn get_highest_incarnation(&self) -> Option<Incarnation> {
+        self.highest
+    }
+
     /// Allows the registration to write.
     pub fn start(&mut self, now: Now, takeover: Takeover) {
         self.takeover = Some(takeover);

@@ -1,6 +1,6 @@
 //! What only a call party tells the scripts. `player/src/call/messages.d.ts` declares the same types.
 
-use blindrelay_client_core::chat::ChatEvent;
+use blindrelay_client_core::chat::{AirMessage, ChatEvent};
 use blindrelay_client_core::{CallEnd, CallState};
 use blindrelay_e2ee::CallEnd as SessionEnd;
 use blindrelay_proto::TrustError;
@@ -15,6 +15,8 @@ pub enum PartyEvent {
     CallState { name: &'static str, is_ended: bool, safety_code: Option<String> },
     Incoming { invite: String },
     BusyCaller { invite: String },
+    AirState { request: u32, is_on_air: bool },
+    AirConfirmation { request: u32, start_timestamp_us: f64 },
     KeyframeRequest,
     Bitrate { bits_per_second: f64 },
     AudioBitrate { bits_per_second: f64 },
@@ -68,6 +70,17 @@ pub fn get_refusal_name(error: TrustError) -> &'static str {
         TrustError::Expired => "access-expired",
         TrustError::Revoked => "credential-revoked",
         TrustError::InvalidSignature | TrustError::Unauthorized => "foreign",
+    }
+}
+
+impl From<AirMessage> for PartyEvent {
+    fn from(message: AirMessage) -> Self {
+        match message {
+            AirMessage::State { request, is_on_air } => Self::AirState { request, is_on_air },
+            AirMessage::Confirmation { request, start_time_us } => {
+                Self::AirConfirmation { request, start_timestamp_us: start_time_us as f64 }
+            }
+        }
     }
 }
 

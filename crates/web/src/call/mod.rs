@@ -2,7 +2,7 @@
 
 mod event;
 
-use blindrelay_client_core::chat::{Chat, ItemId, is_chat_frame};
+use blindrelay_client_core::chat::{AirMessage, Chat, ItemId, is_chat_frame};
 use blindrelay_client_core::{CallEvent, CallNode, CallState, RelayBudget, TrustHolder};
 use blindrelay_proto::{Bootstrap, Now};
 use wasm_bindgen::prelude::*;
@@ -95,6 +95,18 @@ impl CallParty {
         self.node.request_keyframe(self.driver.get_now());
     }
 
+    /// Tells a studio's guest whether it is on air.
+    #[wasm_bindgen(js_name = sendAirState)]
+    pub fn send_air_state(&mut self, request: u32, is_on_air: bool) {
+        self.chat.send_air_message(AirMessage::State { request, is_on_air });
+    }
+
+    /// Lets the studio that has sent `request` broadcast the frames from `start_timestamp_us` on.
+    #[wasm_bindgen(js_name = confirmOnAir)]
+    pub fn confirm_on_air(&mut self, request: u32, start_timestamp_us: f64) {
+        self.chat.send_air_message(AirMessage::Confirmation { request, start_time_us: start_timestamp_us as u64 });
+    }
+
     /// Queues `text` and returns its identifier. Throws the reason if it is refused.
     #[wasm_bindgen(js_name = sendText)]
     pub fn send_text(&mut self, text: String) -> Result<u32, String> {
@@ -157,6 +169,9 @@ impl CallParty {
             }
             if let Some(event) = self.chat.poll_event() {
                 return convert_event(&PartyEvent::from(event));
+            }
+            if let Some(message) = self.chat.take_air_message() {
+                return convert_event(&PartyEvent::from(message));
             }
             let Some(event) = self.node.poll_event() else { return Ok(JsValue::UNDEFINED) };
             if let Some(result) = self.handle_event(event) {

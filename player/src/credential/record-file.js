@@ -1,4 +1,4 @@
-// Reads a stored record from a file that the reporter has chosen.
+// Reads a stored record from a file that the user has chosen.
 
 /** It is well above a list of 4,096 invites. */
 const MAX_FILE_LENGTH = 4 << 20;

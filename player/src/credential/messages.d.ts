@@ -1,4 +1,4 @@
-// What the desk's WebAssembly module returns. crates/web/src/desk.rs defines the same types.
+// What a `Desk` of the WebAssembly module returns. crates/web/src/desk.rs defines the same types.
 
 export type InviteRow = { id: string; name: string; expiryMs: number; isConfirmed: boolean };
 /** Sealed invite lists. */

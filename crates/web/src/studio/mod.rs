@@ -1,0 +1,182 @@
+//! An editor's publisher.
+
+mod event;
+
+use std::time::Duration;
+
+use blindrelay_client_core::{PublisherConfig, PublisherEvent, PublisherNode, PublisherState, TrustHolder};
+use blindrelay_e2ee::OutgoingFrame;
+use blindrelay_proto::{Bootstrap, Entropy, Reachable, Role};
+use wasm_bindgen::prelude::*;
+
+use self::event::{StatusReport, StudioEvent, get_state_name};
+use crate::access::read_manifest;
+use crate::desk::Desk;
+use crate::driver::{Driver, export_tunnel_methods};
+use crate::packer::FramePacker;
+
+/// Viewers' handshakes share the thread with the media, so a turn runs them for at most this long.
+const MAX_JOB_DURATION: Duration = Duration::from_millis(4);
+
+/// Opens a publisher's credential, as the constructor of `Desk` opens a reporter's. Throws the name of a state.
+#[wasm_bindgen(js_name = openStudio)]
+pub fn open_studio(credential_text: &str, passphrase: &str, manifest_text: &str) -> Result<Desk, String> {
+    let desk = Desk::open(credential_text, passphrase, manifest_text, |role| matches!(role, Role::Publisher(_)))?;
+    let roster = desk.trust.manifest().map_or(&[][..], |manifest| &manifest.roster);
+    let gateway_count = roster.iter().filter(|node| node.list_gateways().next().is_some()).count();
+    if gateway_count > roster.len() / 2 { Ok(desk) } else { Err("no-roster-gateway".into()) }
+}
+
+/// One broadcast. After any other call, call [`advance`](Self::advance) and then drain [`poll_event`](Self::poll_event).
+#[wasm_bindgen]
+pub struct Publisher {
+    node: PublisherNode,
+    driver: Driver,
+    packer: FramePacker,
+    /// The renditions of the picture that `send_picture` sends.
+    renditions: Vec<OutgoingFrame>,
+    predecessor_number: Option<u64>,
+}
+
+export_tunnel_methods!(Publisher);
+
+#[wasm_bindgen]
+impl Publisher {
+    /// Starts a publisher that waits while another one runs, unless that is the incarnation `predecessor_number`.
+    #[wasm_bindgen(constructor)]
+    pub fn new(studio: &Desk, predecessor_number: Option<f64>, has_web_transport: bool) -> Self {
+        let mut driver = Driver::new(&Bootstrap::default(), has_web_transport);
+        let config = PublisherConfig { signer: studio.signer.clone(), trust: studio.trust.clone(), audit: None };
+        Self {
+            node: PublisherNode::new_standby(config, driver.get_now(), Entropy::from_system()),
+            driver,
+            packer: FramePacker::default(),
+            renditions: Vec::new(),
+            predecessor_number: predecessor_number.map(|number| number as u64),
+        }
+    }
+
+    /// Adopts the site's manifest if it is the organization's, and newer than the publisher's.
+    #[wasm_bindgen(js_name = mergeManifest)]
+    pub fn merge_manifest(&mut self, manifest_text: &str) {
+        let organization = *self.node.trust().organization();
+        if let Some(trust) = read_manifest(manifest_text).filter(|trust| *trust.organization() == organization) {
+            self.node.merge_trust(&trust);
+        }
+    }
+
+    /// Replaces the channel's running publisher.
+    #[wasm_bindgen(js_name = takeOver)]
+    pub fn take_over(&mut self) {
+        self.node.take_over();
+    }
+
+    /// Tells the viewers that the broadcast has ended, and then closes the links.
+    pub fn stop(&mut self) {
+        self.node.stop(self.driver.get_now());
+    }
+
+    /// Tells the viewers with each later frame whether there is video.
+    #[wasm_bindgen(js_name = setHasVideo)]
+    pub fn set_has_video(&mut self, has_video: bool) {
+        self.packer.has_video = has_video;
+    }
+
+    /// Sends a packet of mono Opus. During a pause it is dropped.
+    #[wasm_bindgen(js_name = sendAudio)]
+    pub fn send_audio(&mut self, timestamp_us: f64, packet: Vec<u8>) {
+        let _ = self.node.send_frame(self.driver.get_now(), self.packer.pack_audio(timestamp_us, packet));
+    }
+
+    /// Adds an H.264 encoding of the next picture.
+    #[wasm_bindgen(js_name = addRendition)]
+    pub fn add_rendition(&mut self, rendition: u8, timestamp_us: f64, is_keyframe: bool, picture: Vec<u8>) {
+        self.renditions.push(self.packer.pack_rendition(rendition, timestamp_us, is_keyframe, picture));
+    }
+
+    /// Sends the added renditions. During a pause they are dropped, and its end requests a keyframe.
+    #[wasm_bindgen(js_name = sendPicture)]
+    pub fn send_picture(&mut self) {
+        let _ = self.node.send_renditions(self.driver.get_now(), std::mem::take(&mut self.renditions));
+    }
+
+    /// Tells the viewers of `rendition` to take another.
+    #[wasm_bindgen(js_name = stopRendition)]
+    pub fn stop_rendition(&mut self, rendition: u8) {
+        self.node.stop_rendition(rendition);
+    }
+
+    /// Returns how long the link needs for the frames that it has not sent.
+    #[wasm_bindgen(js_name = getBacklogMs)]
+    pub fn get_backlog_ms(&mut self) -> f64 {
+        self.node.get_backlog(self.driver.get_now().instant).as_secs_f64() * 1000.0
+    }
+
+    /// Returns the gauges and totals.
+    #[wasm_bindgen(js_name = getStatus)]
+    pub fn get_status(&mut self) -> Result<JsValue, JsValue> {
+        let status = self.node.get_status(self.driver.get_now());
+        let input = status.input;
+        Ok(serde_wasm_bindgen::to_value(&StatusReport {
+            uplink: status.uplink.map(Into::into),
+            byte_count: input.byte_count as f64,
+            delivered_frame_count: input.delivered_frame_count as f64,
+            lost_frame_count: (input.undelivered_frame_count + input.dropped_rendition_frame_count) as f64,
+            needs_distributors: status.needs_distributors(),
+        })?)
+    }
+
+    /// Runs the timers and the viewers' handshakes, and returns the milliseconds until they are next due.
+    pub fn advance(&mut self) -> Option<f64> {
+        let start = self.driver.get_now().instant;
+        if let Some(number) = self.predecessor_number {
+            self.node.take_over_from(start, number);
+        }
+        while let Some(job) = self.node.poll_job() {
+            let (result, now) = (job.run(), self.driver.get_now());
+            self.node.handle_job_result(now, result);
+            if now.instant >= start + MAX_JOB_DURATION {
+                self.driver.advance(&mut self.node);
+                return Some(0.0);
+            }
+        }
+        self.driver.advance(&mut self.node)
+    }
+
+    /// Returns the next event, or `undefined`.
+    #[wasm_bindgen(js_name = pollEvent)]
+    pub fn poll_event(&mut self) -> Result<JsValue, JsValue> {
+        if let Some(event) = self.driver.take_event() {
+            return Ok(serde_wasm_bindgen::to_value(&event)?);
+        }
+        Ok(serde_wasm_bindgen::to_value(&self.take_event())?)
+    }
+}
+
+impl Publisher {
+    fn take_event(&mut self) -> Option<StudioEvent> {
+        loop {
+            return Some(match self.node.poll_event()? {
+                PublisherEvent::State(state) => self.handle_state(state),
+                PublisherEvent::KeyframeRequested => StudioEvent::KeyframeRequest,
+                PublisherEvent::Bitrate { bits_per_second } => {
+                    StudioEvent::Bitrate { bits_per_second: bits_per_second as f64 }
+                }
+                _ => continue,
+            });
+        }
+    }
+
+    fn handle_state(&mut self, state: PublisherState) -> StudioEvent {
+        let incarnation = self.node.get_incarnation();
+        if incarnation.is_some() {
+            // A superseded standby would go live again without the editor's action.
+            self.node.take_over();
+        }
+        StudioEvent::PublisherState {
+            name: get_state_name(state),
+            is_ended: matches!(state, PublisherState::Ended(_)),
+            incarnation_number: incarnation.map(|incarnation| incarnation.number as f64),
+        }
+    }
+}

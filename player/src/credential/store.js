@@ -1,0 +1,100 @@
+// Keeps a credential and its invites in a worker, and applies them to the line.
+
+/** @import { PartyHost } from "../call/party-host.js" */
+/** @import { Desk } from "../desk/module.js" */
+/** @import { InviteRow } from "./messages.js" */
+
+import { HAS_WEB_TRANSPORT } from "../driver.js";
+import { fetchManifest } from "../site.js";
+import { loadRecord, saveRecord } from "../storage.js";
+
+export class CredentialStore {
+  /** @type {Desk | undefined} */
+  #desk;
+  #isStored = true;
+  #host;
+  #loading;
+  #createDesk;
+
+  /** What a `CredentialGate` and a list of invites call. Each throws the name of a state. */
+  methods = {
+    /** Stores `credential` under `passphrase`, without invites. */
+    setUpCredential: async (/** @type {string} */ credential, /** @type {string} */ passphrase) => {
+      await this.#openCredential(credential, passphrase);
+      await this.#saveDesk();
+    },
+    /** Opens the stored credential, and returns whether its invites were readable. It has none otherwise. */
+    unlockCredential: async (/** @type {string} */ passphrase) => {
+      const record = await loadRecord();
+      await this.#openCredential(record?.credential ?? "", passphrase);
+      try {
+        this.desk.loadLists(record.lists);
+        return true;
+      } catch {
+        return false;
+      }
+    },
+    /** Opens `credential` without storing it, and accepts all `invites`. */
+    openDemoCredential: async (/** @type {string} */ credential, /** @type {string | undefined} */ invites) => {
+      this.#isStored = false;
+      await this.#openCredential(credential, crypto.randomUUID());
+      if (invites) {
+        this.desk.importList(invites);
+        this.methods.listInvites().forEach(({ name }) => this.desk.confirmInvite(name));
+      }
+    },
+    startListener: () => this.#host.setParty(this.desk.startListener(HAS_WEB_TRANSPORT)),
+    listInvites: () => /** @type {InviteRow[]} */ (this.desk.listInvites()),
+    createInvite: (/** @type {string} */ name, /** @type {number} */ dayCount) =>
+      this.changeInvites((desk) => desk.createInvite(name, dayCount)),
+    revokeInvite: (/** @type {string} */ name) => this.changeInvites((desk) => desk.revokeInvite(name)),
+  };
+
+  /**
+   * @param {PartyHost} host
+   * @param {Promise<unknown>} loading Of the WebAssembly module.
+   * @param {(credential: string, passphrase: string, manifest: string) => Desk} createDesk
+   */
+  constructor(host, loading, createDesk) {
+    this.#host = host;
+    this.#loading = loading;
+    this.#createDesk = createDesk;
+  }
+
+  get desk() {
+    if (!this.#desk) {
+      throw "locked";
+    }
+    return this.#desk;
+  }
+
+  /**
+   * Applies `change` to the line at once, and returns its result once it is stored.
+   * @template T
+   * @param {(desk: Desk) => T} change
+   */
+  async changeInvites(change) {
+    const applyInvites = () => this.#host.runCommand((party) => this.desk.applyInvites(party));
+    // The first call gives a new invite the newest manifest.
+    applyInvites();
+    const result = change(this.desk);
+    applyInvites();
+    await this.#saveDesk();
+    return result;
+  }
+
+  /**
+   * @param {string} credential
+   * @param {string} passphrase
+   */
+  async #openCredential(credential, passphrase) {
+    const [manifest] = await Promise.all([fetchManifest(), this.#loading]);
+    this.#desk = this.#createDesk(credential, passphrase, manifest);
+  }
+
+  async #saveDesk() {
+    if (this.#isStored) {
+      await saveRecord({ version: 1, credential: this.desk.getEncryptedCredential(), lists: this.desk.encodeLists() });
+    }
+  }
+}

@@ -1,0 +1,147 @@
+// An editor's page: unlocks the credential, and connects the devices, the broadcast and the guest.
+
+/** @import { Content } from "../media/video-encoder.js" */
+/** @import { StudioEvent } from "./messages.js" */
+/** @import { methods } from "./worker.js" */
+
+import { DeviceControls } from "../call/device-controls.js";
+import { CHAT_MARKUP, DEVICES_MARKUP, TOGGLES_MARKUP } from "../call/markup.js";
+import { CredentialGate } from "../credential/gate.js";
+import { getElement, setShown, setText } from "../dom.js";
+import { WorkerClient } from "../rpc.js";
+import { BroadcastView } from "./broadcast-view.js";
+import { GuestView } from "./guest-view.js";
+import { Program } from "./program.js";
+import { session, updateSession } from "./session.js";
+import { STATE_TEXTS, describeError } from "./states.js";
+import { StatusView } from "./status-view.js";
+
+/** @typedef {WorkerClient<typeof methods, StudioEvent>} StudioWorker */
+
+const PAGE_UPDATE_INTERVAL_MS = 250;
+const RESUME_LABELS = { idle: "", announced: "Announce again", live: "Go live again" };
+
+getElement("controls", HTMLElement).insertAdjacentHTML("afterbegin", TOGGLES_MARKUP);
+getElement("controls", HTMLElement).insertAdjacentHTML("afterend", DEVICES_MARKUP);
+getElement("guest", HTMLElement).insertAdjacentHTML("afterend", CHAT_MARKUP);
+
+/** @type {StudioWorker} */
+const worker = new WorkerClient(new URL("worker.js", import.meta.url));
+const devices = new DeviceControls(worker, handleDeviceChange);
+const broadcast = new BroadcastView(worker, devices);
+const guest = new GuestView(worker, devices);
+const program = new Program(devices, () => guest.getAiredPicture());
+const status = new StatusView();
+const interrupted = { ...session };
+const gate = new CredentialGate(worker, {
+  stateTexts: {
+    ...STATE_TEXTS,
+    ...(interrupted.mode !== "idle" && {
+      locked: ["Your broadcast was interrupted", "The audience is waiting. It continues with the same devices."],
+    }),
+  },
+  describeError,
+  removalQuestion: "Remove the credential and the guest’s link from this browser?",
+  startAudio: () => devices.startAudio(),
+  handleOpened: (_hasReadableInvites, buttonId) => openStudio(buttonId === "resume"),
+});
+/** @type {Content | undefined} */
+let programContent;
+let isOpen = false;
+let lastPageUpdate = 0;
+
+/** @param {boolean} resumes */
+async function openStudio(resumes) {
+  if (document.body.dataset.state === "demo") {
+    // A trial has no stored credential to return to after a reload.
+    history.replaceState(null, "", `#${gate.fragment}`);
+  }
+  guest.callUrl = gate.callUrl;
+  await worker.callMethod("setMixPort", /** @type {MessagePort} */ (devices.audio?.createMixPort()));
+  devices.setInCall(true);
+  isOpen = true;
+  if (resumes && interrupted.mode !== "idle") {
+    broadcast.startBroadcast(interrupted.mode, interrupted);
+    devices.openChoices(interrupted.devices);
+  } else {
+    updateSession({ mode: "idle" });
+    devices.openChoices({ ...interrupted.devices, isMuted: false, videoKind: "camera" });
+    broadcast.showState();
+  }
+  await guest.loadInvite();
+}
+
+function handleDeviceChange() {
+  if (isOpen) {
+    updateSession({ devices: devices.getChoices() });
+    broadcast.showState();
+  }
+}
+
+function updateProgramVideo() {
+  const content = program.getContent();
+  if (content !== programContent) {
+    worker.callMethod("setProgramVideo", (programContent = content));
+  }
+}
+
+function updatePage() {
+  lastPageUpdate = performance.now();
+  const isSuspended = broadcast.mode === "live" && devices.audio?.context.state !== "running";
+  const audioProblem = isSuspended ? "The audience gets no sound. Connect a speaker, and click on this page." : "";
+  setText("notice", devices.problem || audioProblem);
+  guest.updateView();
+  program.updatePreview();
+  updateProgramVideo();
+}
+
+/** @param {StudioEvent} event */
+function handleEvent(event) {
+  switch (event.type) {
+    case "programPictureRequest":
+      return worker.callMethod("addProgramPicture", program.capturePicture());
+    case "programVideoFailure":
+    case "videoFailure":
+      return devices.video.closeDevice("This browser cannot encode the video as H.264. The sound goes on without it.");
+    case "publisherState":
+      return broadcast.handleState(event);
+    case "status":
+      broadcast.updateDuration();
+      return broadcast.mode === "idle" || status.showStatus(event);
+    default:
+      return guest.handleEvent(event);
+  }
+}
+
+broadcast.onChange = () => {
+  guest.setProgram(broadcast.mode === "live", broadcast.isOnAir);
+  if (broadcast.mode === "idle") {
+    status.showStatus(undefined);
+  }
+  updatePage();
+};
+worker.handleEvents = (events) => {
+  events.forEach(handleEvent);
+  guest.advancePlayback();
+  if (performance.now() >= lastPageUpdate + PAGE_UPDATE_INTERVAL_MS) {
+    updatePage();
+  }
+};
+worker.handleFailure = () => {
+  isOpen = false;
+  devices.setInCall(false);
+  document.title = "Studio";
+  gate.showState("failed");
+};
+addEventListener("click", () => devices.audio?.context.resume());
+// A page that returns from the back-forward cache has lost its connections.
+addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
+
+setText("resume", RESUME_LABELS[interrupted.mode]);
+setShown("resume", interrupted.mode !== "idle");
+if (interrupted.mode === "idle") {
+  // The first button is the one that Enter presses.
+  getElement("resume", HTMLElement).remove();
+  getElement("open", HTMLElement).className = "primary";
+}
+await gate.showFirstState();

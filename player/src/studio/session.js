@@ -1,0 +1,46 @@
+// What a studio needs to continue after a reload or a crash. It has no secret, and is readable before the passphrase.
+
+/** @import { DeviceChoices } from "../call/device-controls.js" */
+
+const STORAGE_KEY = "session";
+/** An older broadcast is not offered for continuation. */
+const MAX_INTERRUPTION_MS = 3_600_000;
+
+/**
+ * @typedef {object} Session
+ * @property {1} version
+ * @property {DeviceChoices} devices
+ * @property {"idle" | "announced" | "live"} mode
+ * @property {number} saveTime
+ * @property {number} [liveTime] When the editor went live.
+ * @property {number} [incarnationNumber]
+ */
+
+/** @returns {Session} */
+function loadSession() {
+  /** @type {Session} */
+  const defaults = {
+    version: 1,
+    devices: { microphoneId: "", cameraId: "", isMuted: false, videoKind: "camera" },
+    mode: "idle",
+    saveTime: 0,
+  };
+  try {
+    const session = { ...defaults, ...JSON.parse(localStorage.getItem(STORAGE_KEY) ?? "{}") };
+    return Date.now() < session.saveTime + MAX_INTERRUPTION_MS ? session : { ...session, mode: "idle" };
+  } catch {
+    return defaults;
+  }
+}
+
+export const session = loadSession();
+
+/** @param {Partial<Session>} changes */
+export function updateSession(changes) {
+  Object.assign(session, changes, { saveTime: Date.now() });
+  try {
+    localStorage.setItem(STORAGE_KEY, JSON.stringify(session));
+  } catch {
+    // A full disk must not end the broadcast.
+  }
+}

@@ -1,0 +1,198 @@
+// Broadcasts from the studio page to the player, with a guest on the call page.
+
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+
+import { PlayerPage } from "./browser.js";
+import { CallPage, LAPTOP, REPORTER, SOURCE, launchChromium } from "./call-page.js";
+import { BINARY, Cluster, PLAYER_DIRECTORY, Process, waitUntil } from "./cluster.js";
+import { StudioPage } from "./studio-page.js";
+
+/** @import { TestContext } from "node:test" */
+
+const [EDITOR, GUEST] = [REPORTER, SOURCE];
+const browser = await launchChromium(EDITOR);
+after(() => browser.close());
+
+/** @param {TestContext} context */
+async function startStudioCluster(context) {
+  const cluster = new Cluster();
+  context.after(() => cluster.stop());
+  Object.assign(cluster, { hasStudio: true, hasGateways: false, distributorCount: 1 });
+  await cluster.start(1);
+  await cluster.startCallSites();
+  return cluster;
+}
+
+/**
+ * @param {TestContext} context
+ * @param {string} link
+ */
+async function openPlayer(context, link) {
+  const player = await PlayerPage.open(browser, link);
+  context.after(() => player.page.close());
+  // A browser plays sound only after a user's action.
+  await player.page.mouse.click(1, 1);
+  return player;
+}
+
+/**
+ * @param {PlayerPage} player
+ * @param {string} expected As in `getPicture`.
+ */
+function waitForColors(player, expected) {
+  return waitUntil(
+    () => player.getPicture(),
+    ({ colors }) => colors === expected,
+  );
+}
+
+/** Runs in a page: replaces the screen by one that `window.showColor` paints, which needs no timer of the page. */
+function installFakeScreen() {
+  navigator.mediaDevices.getDisplayMedia = async () => {
+    const generator = new (Reflect.get(window, "MediaStreamTrackGenerator"))({ kind: "video" });
+    const [writer, canvas] = [generator.writable.getWriter(), new OffscreenCanvas(640, 360)];
+    const context = /** @type {OffscreenCanvasRenderingContext2D} */ (canvas.getContext("2d"));
+    const showColor = (/** @type {string} */ color) => {
+      Object.assign(context, { fillStyle: color }).fillRect(0, 0, 640, 360);
+      writer.write(new VideoFrame(canvas, { timestamp: performance.now() * 1000 }));
+    };
+    Object.assign(window, { showColor });
+    return new MediaStream([generator]);
+  };
+}
+
+test("the studio of `dev` reaches its player", async (context) => {
+  const dev = new Process(BINARY, ["dev", "--json", "--relays", "1", "--player", PLAYER_DIRECTORY], ".");
+  context.after(() => dev.stopProcess("SIGINT"));
+  await dev.waitForOutput("studio_link");
+  const result = JSON.parse(String(dev.output.split("\n").find((line) => line.includes("studio_link"))));
+  const studio = (await StudioPage.open(browser, result.studio_link, LAPTOP)).closeAfter(context);
+  const player = await openPlayer(context, result.link);
+  await studio.pressButton("Open the studio");
+  await studio.goLive();
+  await Promise.all([waitForColors(player, EDITOR.colors), player.waitForTone(EDITOR.toneHz)]);
+});
+
+test("an editor replaces a broadcast, stays on air when hidden or reloaded, and ends", async (context) => {
+  const cluster = await startStudioCluster(context);
+  const command = await cluster.startPublisher();
+  const player = await openPlayer(context, await cluster.createLink("ada"));
+  const studio = (await StudioPage.openStudio(browser, cluster, installFakeScreen)).closeAfter(context);
+  await studio.pressButton("Go live");
+  await studio.waitForState("occupied", "Another broadcast is running on this channel");
+  assert.equal(command.child.exitCode, null);
+  await studio.pressButton("Replace it");
+  await studio.waitForState("live", "On air");
+  await command.exit;
+  await Promise.all([waitForColors(player, EDITOR.colors), player.waitForTone(EDITOR.toneHz)]);
+
+  await studio.pressButton("Mute");
+  await studio.reloadPage();
+  await studio.pressButton("Go live again");
+  await studio.waitForState("live", "On air");
+  await player.waitForProgress();
+  await player.waitForTone(0);
+  await studio.pressButton("Unmute");
+
+  const showColor = (/** @type {string} */ color) =>
+    studio.page.evaluate((color) => Reflect.get(window, "showColor")(color), color);
+  await studio.pressButton("Share screen");
+  await studio.waitForText("#screen", "Stop sharing");
+  await studio.setHidden(true);
+  for (const [color, expected] of Object.entries({ blue: "bb", red: "rr" })) {
+    await waitUntil(
+      () => showColor(color).then(() => player.getPicture()),
+      ({ colors }) => colors === expected,
+    );
+  }
+  await player.waitForTone(EDITOR.toneHz);
+  await studio.setHidden(false);
+
+  await studio.pressButton("End");
+  await studio.pressButton("End the broadcast");
+  await player.waitForState("broadcast-ended", "The broadcast has ended");
+  await studio.goLive();
+  await cluster.startPublisher();
+  await studio.waitForState("superseded", "Another broadcast has replaced yours");
+});
+
+/** Runs in a page: records whether `toneHz` has been at the output, and the guest's blue at the right edge of the canvas. */
+function installRecorder(/** @type {number} */ toneHz) {
+  const record = { hasTone: false, hasColor: false };
+  Object.assign(window, { record });
+  setInterval(() => {
+    /** @type {AnalyserNode | undefined} */
+    const analyser = Reflect.get(window, "analyser");
+    if (analyser) {
+      const levels = new Float32Array(analyser.frequencyBinCount);
+      analyser.getFloatFrequencyData(levels);
+      record.hasTone ||= Number(levels[Math.round((toneHz * analyser.fftSize) / analyser.context.sampleRate)]) > -50;
+    }
+    const canvas = /** @type {HTMLCanvasElement} */ (document.querySelector("canvas"));
+    const [red = 0, , blue = 0] =
+      canvas.getContext("2d")?.getImageData(canvas.width * 0.9, canvas.height / 2, 1, 1).data ?? [];
+    record.hasColor ||= blue > 160 && red < 100;
+  }, 20);
+}
+
+/**
+ * Returns whether the guest's tone and color have been seen since the last call.
+ * @param {PlayerPage} player
+ * @returns {Promise<{ hasTone: boolean, hasColor: boolean }>}
+ */
+function takeRecord({ page }) {
+  return page.evaluate(() => {
+    const record = { ...Reflect.get(window, "record") };
+    Object.assign(Reflect.get(window, "record"), { hasTone: false, hasColor: false });
+    return record;
+  });
+}
+
+test("the audience gets a guest only on air, and the guest never hears their own voice", async (context) => {
+  const [cluster, guestBrowser] = await Promise.all([startStudioCluster(context), launchChromium(GUEST)]);
+  context.after(() => guestBrowser.close());
+  const player = await openPlayer(context, await cluster.createLink("ada"));
+  const studio = (await StudioPage.openStudio(browser, cluster)).closeAfter(context);
+  const guest = await CallPage.open(guestBrowser, await studio.createLink("Grace"), LAPTOP);
+  await Promise.all([player, guest].map(({ page }) => page.evaluate(installRecorder, GUEST.toneHz)));
+  await guest.waitForState("ready", "Join a broadcast as a guest");
+  await guest.pressButton("Turn on camera");
+  await guest.pressButton("Call");
+  await studio.pressButton("Let in");
+  await guest.waitForText("#air", "You are off air");
+  await Promise.all([
+    studio.waitForTone(GUEST.toneHz),
+    guest.waitForTone(EDITOR.toneHz),
+    studio.page.waitForSelector("#picture"),
+  ]);
+
+  await studio.goLive();
+  await Promise.all([waitForColors(player, EDITOR.colors), player.waitForTone(EDITOR.toneHz), studio.waitForSilence()]);
+  assert.deepEqual(await takeRecord(player), { hasTone: false, hasColor: false });
+
+  await takeRecord(guest);
+  await studio.pressButton("Put on air");
+  await guest.waitForText("#air", "You are on air");
+  const waitForRecord = (/** @type {boolean} */ expected) =>
+    waitUntil(
+      () => player.waitForProgress().then(() => takeRecord(player)),
+      ({ hasTone, hasColor }) => hasTone === expected && hasColor === expected,
+    );
+  await waitForRecord(true);
+  await Promise.all([studio.saveScreenshot("guest-on-air"), guest.waitForState("connected", "In the studio")]);
+  await studio.pressButton("Take off air");
+  await guest.waitForText("#air", "You are off air");
+  await waitForRecord(false);
+  assert.equal((await takeRecord(guest)).hasTone, false);
+
+  // The guest's link outlasts a reload, and their call starts off air again.
+  await studio.pressButton("Put on air");
+  await waitForRecord(true);
+  await studio.reloadPage();
+  await studio.pressButton("Go live again");
+  await studio.pressButton("Let in");
+  await guest.waitForText("#air", "You are off air");
+  await waitForRecord(false);
+  assert.deepEqual(guest.errors, []);
+});
