@@ -9,6 +9,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use blindrelay_e2ee::{AcceptedSender, DistributorMessage, HandshakeJob, HandshakeResult, SenderMessage};
+use blindrelay_proto::manifest_fetch::ManifestResponder;
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Counters, Entropy, Instant, ManifestId, Node, Now, Outbox, StreamId, Trust};
 use blindrelay_session::MessageEndpoint;
@@ -39,6 +40,8 @@ pub struct DistributorNode {
     entropy: Entropy,
     /// Accepts the links of publishers. Its steering byte is 0.
     listener: Endpoint,
+    /// Answers the probes by which clients and `status` check the path through a gateway.
+    manifest_responder: ManifestResponder,
     senders: BTreeMap<LinkId, Sender>,
     /// The links of administrators and monitors, each with the channel that it asks about.
     monitors: BTreeMap<LinkId, StreamId>,
@@ -56,6 +59,7 @@ impl DistributorNode {
         let endpoint_config = EndpointConfig { identity, max_link_count: MAX_LINK_COUNT, ..EndpointConfig::default() };
         let listener = Endpoint::new(endpoint_config, entropy.fork());
         Self {
+            manifest_responder: ManifestResponder::new(config.trust.organization()),
             config,
             entropy,
             listener,
@@ -245,6 +249,10 @@ impl crate::TrustHolder for DistributorNode {
 
 impl Node for DistributorNode {
     fn handle_datagram(&mut self, now: Now, source: SocketAddr, datagram: &mut [u8]) {
+        if ManifestResponder::is_request(datagram) {
+            self.manifest_responder.handle_request(&self.config.trust, source, datagram, self.listener.counters_mut());
+            return;
+        }
         let steering = get_steering(datagram).unwrap_or(0);
         if let Some(channel) = self.channels.get_mut(&steering) {
             channel.handle_datagram(now, source, datagram);
@@ -263,11 +271,14 @@ impl Node for DistributorNode {
             self.channels.entry(steering).and_modify(|channel| channel.advance(now, outbox));
             self.collect_output(now.instant, steering);
         }
+        self.manifest_responder.flush_responses(outbox);
         self.listener.advance(now, outbox);
         self.process_events(now);
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
-        find_earliest(self.channels.values().map(Channel::poll_timeout).chain([self.listener.poll_timeout()]))
+        let response_time = self.manifest_responder.has_responses().then_some(Instant::ZERO);
+        let own_times = [self.listener.poll_timeout(), response_time];
+        find_earliest(self.channels.values().map(Channel::poll_timeout).chain(own_times))
     }
 }
