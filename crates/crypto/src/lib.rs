@@ -2,8 +2,10 @@
 //!
 //! This crate holds no keys and defines no protocol, so relays and roster nodes may depend on it.
 
+mod aes_counter;
 #[cfg(test)]
 mod backend_tests;
+mod digest_siv;
 mod kem;
 #[cfg(not(target_family = "wasm"))]
 mod native;
@@ -13,6 +15,9 @@ mod passphrase;
 mod portable;
 mod signature_batch;
 
+#[cfg(target_family = "wasm")]
+use aes_counter::AesCounterKey;
+pub use digest_siv::{DigestSivKey, PAYLOAD_OFFSET, PayloadDigest};
 pub use kem::{DecapsulationKey, encapsulate};
 #[cfg(not(target_family = "wasm"))]
 pub use native::*;
@@ -31,6 +36,13 @@ pub const TAG_LENGTH: usize = 16;
 pub type Nonce = [u8; NONCE_LENGTH];
 /// An authentication tag.
 pub type Tag = [u8; TAG_LENGTH];
+
+/// A message of AES-GCM-SIV without a plaintext.
+#[derive(Clone, Copy, Default)]
+struct TagInput {
+    nonce: Nonce,
+    associated_data: [[u8; 16]; 3],
+}
 
 /// The hash function of [`derive_hkdf`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,14 +1,18 @@
 //! Encryption of data packets: AES-128-GCM-SIV with explicit counters and a replay window.
 //!
+//! A symbol that many links send is sealed by its digest instead, which costs less than half. The packet type selects the
+//! construction, and keeps their nonces apart.
+//!
 //! The header is the nonce, and so is authenticated. A sender that is restored from a memory snapshot repeats counters.
 //! Its nonces differ by their timestamps if its clock has advanced, and otherwise its keystreams differ by the plaintexts.
 
 use std::net::SocketAddr;
 
-use blindrelay_crypto::AesGcmSivKey;
+use blindrelay_crypto::{DigestSivKey, PayloadDigest};
 use blindrelay_proto::Outbox;
 use blindrelay_proto::identity::derive_secret;
 use blindrelay_proto::noise::SessionSecrets;
+use smallvec::SmallVec;
 use zeroize::Zeroizing;
 
 use crate::DropReason;
@@ -29,10 +33,12 @@ pub struct DirectionSecret {
 
 impl DirectionSecret {
     /// Returns the key, and the offset that hides the sender's clock in the headers' timestamps.
-    fn derive_key(&self) -> (AesGcmSivKey, u16) {
-        let material = derive_secret::<18>(&*self.secret, "blindrelay link key");
+    fn derive_key(&self) -> (DigestSivKey, u16) {
+        let material = derive_secret::<34>(&*self.secret, "blindrelay link key");
+        let (tag_key, counter_key) =
+            material.first_chunk().zip(material.last_chunk()).expect("material holds both keys");
         let key = match self.cipher {
-            LinkCipher::AesGcmSiv => AesGcmSivKey::new(&material[..16]),
+            LinkCipher::AesGcmSiv => DigestSivKey::new(tag_key, counter_key),
         };
         (key, u16::from_be_bytes([material[16], material[17]]))
     }
@@ -61,7 +67,7 @@ impl LinkSecrets {
 
 /// The sending key. It owns its counter and cannot be copied (I2).
 pub struct PacketSealer {
-    key: AesGcmSivKey,
+    key: DigestSivKey,
     timestamp_offset: u16,
     prefix: [u8; PREFIX_LENGTH],
     next_counter: u32,
@@ -85,7 +91,7 @@ impl PacketSealer {
 
     /// Returns a writer that appends this key's packets to `outbox`.
     pub fn create_writer<'a>(&'a mut self, outbox: &'a mut Outbox) -> SealingWriter<'a> {
-        SealingWriter { sealer: self, outbox, lengths: [0; GROUP_PACKET_COUNT], pending_count: 0 }
+        SealingWriter { sealer: self, outbox, lengths: [0; _], pending_count: 0, digests: SmallVec::new() }
     }
 }
 
@@ -96,23 +102,35 @@ pub struct SealingWriter<'a> {
     /// Of the `pending_count` packets at the end of the outbox that are not sealed yet.
     lengths: [usize; GROUP_PACKET_COUNT],
     pending_count: usize,
+    /// One for each of those packets if they are shared, and otherwise none.
+    digests: SmallVec<[PayloadDigest; GROUP_PACKET_COUNT]>,
 }
 
 impl SealingWriter<'_> {
     /// Appends a datagram of the header, the encryption of the concatenated `parts`, and the tag. Returns its length.
+    ///
+    /// A `digest` must be that of the plaintext from `PAYLOAD_OFFSET` on.
     #[inline]
     pub fn write_packet<const N: usize>(
         &mut self,
         destination: SocketAddr,
         timestamp: u16,
         parts: [&[u8]; N],
+        digest: Option<&PayloadDigest>,
     ) -> usize {
+        if digest.is_some() == self.digests.is_empty() {
+            self.seal_pending_packets();
+        }
         let sealer = &mut *self.sealer;
         let counter = sealer.next_counter;
         sealer.next_counter = counter.checked_add(1).expect("a link closes before its counter wraps");
         let length = DATA_HEADER_LENGTH + parts.iter().map(|part| part.len()).sum::<usize>() + TAG_LENGTH;
         let (header, mut remainder) = self.outbox.append(destination, length).split_at_mut(DATA_HEADER_LENGTH);
         header[..PREFIX_LENGTH].copy_from_slice(&sealer.prefix);
+        if let Some(digest) = digest {
+            header[0] = PacketType::SharedData as u8;
+            self.digests.push(*digest);
+        }
         header[PREFIX_LENGTH..][..2].copy_from_slice(&timestamp.wrapping_add(sealer.timestamp_offset).to_le_bytes());
         header[PREFIX_LENGTH + 2..].copy_from_slice(&counter.to_le_bytes());
         for part in parts.into_iter().filter(|part| !part.is_empty()) {
@@ -127,13 +145,20 @@ impl SealingWriter<'_> {
     }
 
     fn seal_pending_packets(&mut self) {
+        if self.pending_count == 0 {
+            return;
+        }
         let lengths = &self.lengths[..std::mem::take(&mut self.pending_count)];
         let mut remainder = self.outbox.get_tail_mut(lengths.iter().sum());
         let mut packets: [&mut [u8]; GROUP_PACKET_COUNT] = Default::default();
         for (packet, length) in packets.iter_mut().zip(lengths) {
             *packet = remainder.split_off_mut(..*length).expect("the tail holds all pending packets");
         }
-        self.sealer.key.seal_packets(&mut packets[..lengths.len()]);
+        match self.digests.is_empty() {
+            true => self.sealer.key.tag_key().seal_packets(&mut packets[..lengths.len()]),
+            false => self.sealer.key.seal_packets(&mut packets[..lengths.len()], &self.digests),
+        }
+        self.digests.clear();
     }
 }
 
@@ -145,7 +170,7 @@ impl Drop for SealingWriter<'_> {
 
 /// The receiving key and the counters that it has accepted.
 pub struct PacketOpener {
-    key: AesGcmSivKey,
+    key: DigestSivKey,
     timestamp_offset: u16,
     highest_counter: u32,
     /// A ring of bits, indexed by counter.
@@ -174,8 +199,11 @@ impl PacketOpener {
         {
             return Err(DropReason::ReplayedDatagram);
         }
-        let plaintext =
-            self.key.open_in_place(*header, &[], ciphertext).map_err(|_| DropReason::UnauthenticatedDatagram)?;
+        let plaintext = match header[0] == PacketType::SharedData as u8 {
+            true => self.key.open_in_place(*header, ciphertext),
+            false => self.key.tag_key().open_in_place(*header, &[], ciphertext),
+        };
+        let plaintext = plaintext.map_err(|_| DropReason::UnauthenticatedDatagram)?;
         for reused_index in ((self.highest_counter / 64) as usize + 1..=word_index).take(WINDOW_WORD_COUNT) {
             self.window[reused_index % WINDOW_WORD_COUNT] = 0;
         }
@@ -199,7 +227,7 @@ mod tests {
             (PacketSealer::new(&create_secret(), ConnectionId::default()), Outbox::default());
         let mut writer = sealer.create_writer(&mut outbox);
         for _ in 0..count {
-            writer.write_packet(SocketAddr::from(([127, 0, 0, 1], 1)), timestamp, parts);
+            writer.write_packet(SocketAddr::from(([127, 0, 0, 1], 1)), timestamp, parts, None);
         }
         drop(writer);
         outbox.iter().flat_map(|transmit| transmit.datagrams()).map(<[u8]>::to_vec).collect()
@@ -216,6 +244,33 @@ mod tests {
             assert_eq!(open(index), Err(DropReason::ReplayedDatagram), "counter {index}");
         }
         assert_eq!(open(2000), Err(DropReason::ReplayedDatagram));
+    }
+
+    #[test]
+    fn shared_and_other_packets_open_in_any_order_and_only_under_their_own_type() {
+        let (mut sealer, mut outbox) =
+            (PacketSealer::new(&create_secret(), ConnectionId::default()), Outbox::default());
+        let mut writer = sealer.create_writer(&mut outbox);
+        // The runs of both types have all lengths from 1 to 12.
+        let is_shared = |index: u8| (4 * usize::from(index)).isqrt() % 2 == 0;
+        for index in 0..150 {
+            let digest = is_shared(index).then(|| PayloadDigest::compute(&[index; 300]));
+            writer.write_packet(
+                SocketAddr::from(([127, 0, 0, 1], 1)),
+                0,
+                [&[index; 6], &[index; 300]],
+                digest.as_ref(),
+            );
+        }
+        drop(writer);
+        let mut opener = PacketOpener::new(&create_secret());
+        for (index, datagram) in (0..).zip(outbox.iter().flat_map(|transmit| transmit.datagrams())) {
+            assert_eq!(datagram[0] == PacketType::SharedData as u8, is_shared(index));
+            let mut retyped = datagram.to_vec();
+            retyped[0] ^= PacketType::Data as u8 ^ PacketType::SharedData as u8;
+            assert_eq!(opener.open(&mut retyped), Err(DropReason::UnauthenticatedDatagram));
+            assert_eq!(opener.open(&mut datagram.to_vec()), Ok((index.into(), 0, &[index; 306][..])));
+        }
     }
 
     fn seal_first_datagram(timestamp: u16, last_byte: u8) -> Vec<u8> {

@@ -21,6 +21,7 @@ pub const DATA_OVERHEAD: usize = DATA_HEADER_LENGTH + PREAMBLE_LENGTH + TAG_LENG
 /// No datagram that an initiator sends is shorter.
 pub const MIN_DATAGRAM_LENGTH: usize = DATA_OVERHEAD;
 pub const SYMBOL_HEADER_LENGTH: usize = 4;
+const _: () = assert!(PREAMBLE_LENGTH + SYMBOL_HEADER_LENGTH == blindrelay_crypto::PAYLOAD_OFFSET);
 /// Everything in a packet but its symbol.
 pub const SYMBOL_OVERHEAD: usize = DATA_OVERHEAD + SYMBOL_HEADER_LENGTH;
 /// The longest datagram until the path has carried a longer one. It fits an MTU of 1,000 with IPv6.
@@ -41,6 +42,8 @@ pub enum PacketType {
     Data = 4,
     VersionRefusal = 5,
     CapacityRefusal = 6,
+    /// A data packet with a symbol that many links send, whose tag covers the symbol's digest.
+    SharedData = 7,
 }
 
 /// Selects a link at the receiver, whatever address the packet came from.

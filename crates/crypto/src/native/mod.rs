@@ -10,6 +10,7 @@ mod random;
 mod x25519;
 
 pub use aes_gcm::AesGcmKey;
+pub(crate) use aes_gcm_siv::AesCounterKey;
 pub use aes_gcm_siv::AesGcmSivKey;
 pub use ed25519::{SigningKey, verify_signature};
 pub use hash::{HmacKey, Sha256, derive_hkdf, expand_hkdf_sha256, is_equal_in_constant_time};

@@ -6,7 +6,7 @@ use aes_gcm_siv::{Aes128GcmSiv, Aes256GcmSiv};
 use aes_kw::KwAes128;
 use zeroize::Zeroizing;
 
-use crate::{Nonce, TAG_LENGTH, Tag, Unauthentic, split_packet};
+use crate::{Nonce, TAG_LENGTH, Tag, TagInput, Unauthentic, split_packet};
 
 enum Cipher<Aes128, Aes256> {
     Aes128(Box<Aes128>),
@@ -41,6 +41,12 @@ where
     pub fn seal_packets(&self, packets: &mut [&mut [u8]]) {
         for (nonce, plaintext, tag) in packets.iter_mut().map(|packet| split_packet(packet)) {
             *tag = self.seal_in_place(*nonce, &[], plaintext);
+        }
+    }
+
+    pub(crate) fn compute_tags(&self, inputs: &[TagInput], tags: &mut [Tag]) {
+        for (input, tag) in inputs.iter().zip(tags) {
+            *tag = self.seal_in_place(input.nonce, input.associated_data.as_flattened(), &mut []);
         }
     }
 

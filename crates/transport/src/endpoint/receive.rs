@@ -212,7 +212,7 @@ impl Endpoint {
             (State::Connecting(_), PacketType::VersionRefusal) => {
                 self.record_peer_versions(now, decode_version_refusal(&datagram[PREFIX_LENGTH..])?);
             }
-            (State::Responded(_) | State::Established(_), PacketType::Data) => {
+            (State::Responded(_) | State::Established(_), PacketType::Data | PacketType::SharedData) => {
                 return self.handle_data(now, source, id, datagram);
             }
             // The second copy of a response is normal, and is not a drop.

@@ -2,9 +2,11 @@
 //!
 //! A batch is its messages, each after its length plus 1 as a varint, and then zeros up to a whole number of symbols.
 
-use std::ops::Range;
+use std::ops::{Deref, Range};
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 
+use blindrelay_crypto::PayloadDigest;
 use blindrelay_erasure::{MAX_REPAIR_COUNT, MAX_SOURCE_COUNT, encode_repair};
 use blindrelay_proto::{DecodeError, codec};
 use bytes::Bytes;
@@ -17,6 +19,8 @@ pub const MAX_BATCH_MESSAGE_COUNT: usize = 4096;
 const MAX_VARINT_LENGTH: usize = 10;
 /// The least symbols of a batch that [`BatchShape::is_split`].
 const MIN_SPLIT_COUNT: usize = 4;
+/// Hashing a symbol costs as much as its digest saves on about this many links.
+const MIN_SHARING_LINK_COUNT: u32 = 6;
 
 /// How a batch is cut into symbols. There are few shapes, so that links still share batches and repair symbols.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -38,13 +42,36 @@ impl BatchShape {
     }
 }
 
+/// What any link has asked for so far, of one block.
+#[derive(Clone, Default)]
+struct BlockCache {
+    repair: Vec<u8>,
+    /// Of the symbols in sending order.
+    digests: Vec<PayloadDigest>,
+}
+
+/// The bytes of a symbol, and their digest if many links send them.
+pub struct Symbol<'a> {
+    bytes: &'a [u8],
+    pub digest: Option<&'a PayloadDigest>,
+}
+
+impl Deref for Symbol<'_> {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        self.bytes
+    }
+}
+
 struct Contents {
     source: Vec<u8>,
     symbol_length: usize,
     symbol_count: usize,
     block_count: usize,
-    /// For each block, the repair symbols that any link has asked for so far.
-    repair: Mutex<SmallVec<[Vec<u8>; 2]>>,
+    /// See [`Batch::record_busy_link`].
+    busy_link_count: AtomicU32,
+    block_caches: Mutex<SmallVec<[BlockCache; 2]>>,
 }
 
 /// The blocks of some messages. All their symbols have one length, so they fit one segmented send.
@@ -67,8 +94,17 @@ impl Batch {
         let symbol_length = source.len().div_ceil(symbol_count.max(1));
         source.resize(symbol_count * symbol_length, 0);
         let block_count = symbol_count.div_ceil(MAX_SOURCE_COUNT);
-        let repair = Mutex::new(SmallVec::from_elem(Vec::new(), block_count));
-        Self(Arc::new(Contents { source, symbol_length, symbol_count, block_count, repair }))
+        let block_caches = Mutex::new(SmallVec::from_elem(BlockCache::default(), block_count));
+        let busy_link_count = AtomicU32::new(0);
+        Self(Arc::new(Contents { source, symbol_length, symbol_count, block_count, busy_link_count, block_caches }))
+    }
+
+    /// Records that a link of a busy worker sends the batch. After a few of them its symbols have digests, which make
+    /// sealing cheaper and opening dearer.
+    pub(crate) fn record_busy_link(&self) {
+        if self.0.busy_link_count.load(Ordering::Relaxed) < MIN_SHARING_LINK_COUNT {
+            self.0.busy_link_count.fetch_add(1, Ordering::Relaxed);
+        }
     }
 
     /// Returns the bytes of the source symbols.
@@ -129,7 +165,7 @@ impl Block {
         &self,
         sequence: u16,
         positions: Range<usize>,
-        mut visit: impl FnMut(usize, SymbolHeader, &[u8]),
+        mut visit: impl FnMut(usize, SymbolHeader, &Symbol<'_>),
     ) {
         let contents = &*self.batch.0;
         let (source_count, length) = (self.source_count(), contents.symbol_length);
@@ -143,26 +179,27 @@ impl Block {
             ends_batch: usize::from(self.index) + 1 == contents.block_count,
             index: 0,
         };
-        let mut repair_guard = None;
-        let end = positions.end;
+        let mut caches = contents.block_caches.lock().unwrap_or_else(PoisonError::into_inner);
+        let BlockCache { repair, digests } = &mut caches[usize::from(self.index)];
+        let required_count = positions.end.min(period);
+        let encoded_count = repair.len() / length;
+        if source_count + encoded_count < required_count {
+            repair.resize((required_count - source_count) * length, 0);
+            for (repair_index, output) in repair.chunks_exact_mut(length).enumerate().skip(encoded_count) {
+                encode_repair(source, repair_index as u8, output);
+            }
+        }
+        let get_symbol = |index: usize| match index.checked_sub(source_count) {
+            None => &source[index * length..][..length],
+            Some(repair_index) => &repair[repair_index * length..][..length],
+        };
+        if contents.busy_link_count.load(Ordering::Relaxed) >= MIN_SHARING_LINK_COUNT {
+            digests.extend((digests.len()..required_count).map(|index| PayloadDigest::compute(get_symbol(index))));
+        }
         for position in positions {
             let index = if position < period { position } else { position % period };
             header.index = index as u8;
-            let Some(repair_index) = index.checked_sub(source_count) else {
-                visit(position, header, &source[index * length..][..length]);
-                continue;
-            };
-            let guard =
-                repair_guard.get_or_insert_with(|| contents.repair.lock().unwrap_or_else(PoisonError::into_inner));
-            let repair = &mut guard[usize::from(self.index)];
-            let required_length = (end.min(period) - source_count) * length;
-            repair.reserve(required_length.saturating_sub(repair.len()));
-            while repair.len() <= repair_index * length {
-                let offset = repair.len();
-                repair.resize(offset + length, 0);
-                encode_repair(source, (offset / length) as u8, &mut repair[offset..]);
-            }
-            visit(position, header, &repair[repair_index * length..][..length]);
+            visit(position, header, &Symbol { bytes: get_symbol(index), digest: digests.get(index) });
         }
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use blindrelay_proto::Instant;
 use bytes::Bytes;
 
-use super::block::{Batch, BatchShape, Block, MAX_BATCH_MESSAGE_COUNT};
+use super::block::{Batch, BatchShape, Block, MAX_BATCH_MESSAGE_COUNT, Symbol};
 use super::redundancy::get_symbol_count;
 use super::{Parity, ReceiveLimits, WINDOW_BLOCK_COUNT};
 use crate::packet::{BASE_DATAGRAM_LENGTH, RepairRequest, SymbolHeader};
@@ -422,7 +422,12 @@ impl FlowSender {
     }
 
     /// Passes the first `count` due symbols to `send`, oldest block first, with whether each is its block's last.
-    pub fn send_symbols(&mut self, now: Instant, mut count: usize, mut send: impl FnMut(SymbolHeader, &[u8], bool)) {
+    pub fn send_symbols(
+        &mut self,
+        now: Instant,
+        mut count: usize,
+        mut send: impl FnMut(SymbolHeader, &Symbol<'_>, bool),
+    ) {
         while count > 0
             && let Some(block) = self.blocks.get_mut(self.first_due_offset.into())
         {

@@ -213,6 +213,9 @@ impl Link {
         };
         // After an idle period, such as before a repeat of a broadcast's end, no later batch may reveal a loss.
         let is_urgent = std::mem::take(&mut self.media.is_first_batch) || !self.has_media(now);
+        if self.media.interval_s >= LONG_INTERVAL_S {
+            batch.record_busy_link();
+        }
         let sender = &mut self.senders[Flow::Media as usize];
         sender.push_batch(batch, position, now + BURST_ALLOWANCE, get_count);
         sender.set_urgent(is_urgent);

@@ -177,9 +177,28 @@ fn packet_with_a_body_or_signal_of_a_later_release_counts_as_received() {
     for body_type in [BodyType::Extension, BodyType::Signal] {
         let (mut client, mut server) = (create_link(true), create_link(false));
         let (preamble, mut outbox) = (Preamble::new(0, body_type).encode(), Outbox::default());
-        client.sealer.create_writer(&mut outbox).write_packet(ADDRESS, 0, [&preamble, &[99, 1, 2]]);
+        client.sealer.create_writer(&mut outbox).write_packet(ADDRESS, 0, [&preamble, &[99, 1, 2]], None);
         let datagram = outbox.iter().next().unwrap().contents.to_vec();
         assert!(receive_datagrams(&mut server, 50, [datagram]).is_empty());
         assert_eq!(server.last_received, START + Duration::from_millis(50));
+    }
+}
+
+#[test]
+fn batch_is_sealed_by_its_digests_once_six_links_of_a_busy_worker_have_sent_it() {
+    let message = Bytes::from_iter((0..10_000u32).map(|index| (index % 251) as u8));
+    for (interval_s, expected_shared_count) in [(0.02, 0), (0.3, 3)] {
+        let batch = Batch::new([&message].into_iter(), Default::default());
+        let mut shared_count = 0;
+        for _ in 0..8 {
+            let mut server = Link { config: &VIEWER_CONFIG, ..create_link(false) };
+            server.update_media(START, &MediaDemand::default(), interval_s);
+            server.push_media(START, &batch, 0);
+            let datagrams = take_datagrams(&mut server, 0);
+            shared_count += usize::from(datagrams[0][0] == crate::packet::PacketType::SharedData as u8);
+            // The lost source symbol needs a repair symbol.
+            assert_eq!(receive_datagrams(&mut create_link(true), 50, datagrams.into_iter().skip(1)), [&message]);
+        }
+        assert_eq!(shared_count, expected_shared_count, "interval_s = {interval_s}");
     }
 }

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use blindrelay_crypto::PayloadDigest;
 use blindrelay_proto::timeouts::{MAX_SEND_INTERVAL, PING_INTERVAL, REPORT_TIMEOUT};
 use blindrelay_proto::{Counters, Instant, Outbox, codec};
 
@@ -57,6 +58,8 @@ struct PacketWriter<'a> {
     is_combined: bool,
     has_urgent_control: bool,
     send_interval: Duration,
+    /// That of the next packet's symbol.
+    digest: Option<PayloadDigest>,
 }
 
 impl PacketWriter<'_> {
@@ -69,7 +72,8 @@ impl PacketWriter<'_> {
         (preamble.is_overloaded, preamble.is_narrow) = (self.is_overloaded, self.is_narrow);
         let feedback = if preamble.has_feedback { std::mem::take(&mut self.feedback) } else { &[] };
         let parts = [&preamble.encode(), feedback, body[0], body[1]];
-        self.sent_length += self.output.write_packet(self.destination, preamble.timestamp, parts);
+        let digest = self.digest.take().filter(|_| feedback.is_empty());
+        self.sent_length += self.output.write_packet(self.destination, preamble.timestamp, parts, digest.as_ref());
     }
 
     fn write_body(&mut self, body_type: BodyType, body: &[u8]) {
@@ -222,6 +226,7 @@ impl Link {
             requests_report,
             is_paced: burst.is_limited,
             send_interval: self.media.get_interval(),
+            digest: None,
         };
         // A full queue drops the end of a burst, so urgent control goes first. A deferred message goes last, where its
         // short packet can end the segmented send of a batch.
@@ -238,6 +243,7 @@ impl Link {
                 continue;
             }
             self.senders[flow as usize].send_symbols(now, count, |header, symbol, ends_block| {
+                writer.digest = symbol.digest.copied();
                 writer.write_burst_packet(flow.into(), ends_block, [&header.encode(), symbol]);
             });
         }

@@ -14,7 +14,7 @@ mod x86;
 use aws_lc_rs::aead::{AES_128_GCM_SIV, AES_256_GCM_SIV};
 
 use super::AesGcmKey;
-use crate::{Nonce, Tag, Unauthentic, split_packet};
+use crate::{Nonce, Tag, TagInput, Unauthentic, aes_counter, split_packet};
 
 /// An expanded key, which is erased on drop. It is for nonces that a restored memory snapshot can repeat.
 pub struct AesGcmSivKey(Implementation);
@@ -63,6 +63,19 @@ impl AesGcmSivKey {
         }
     }
 
+    /// Sets the first of `tags` to those of `inputs`, which is faster than one at a time.
+    pub(crate) fn compute_tags(&self, inputs: &[TagInput], tags: &mut [Tag]) {
+        match &self.0 {
+            Implementation::Library(key) => {
+                for (input, tag) in inputs.iter().zip(tags) {
+                    *tag = key.seal_in_place(input.nonce, input.associated_data.as_flattened(), &mut []);
+                }
+            }
+            #[cfg(target_arch = "x86_64")]
+            Implementation::Vectorized(key) => key.compute_tags(inputs, tags),
+        }
+    }
+
     /// Decrypts `buffer`, a ciphertext and its tag, and returns the plaintext at its start.
     pub fn open_in_place<'a>(
         &self,
@@ -74,6 +87,32 @@ impl AesGcmSivKey {
             Implementation::Library(key) => key.open_in_place(nonce, associated_data, buffer),
             #[cfg(target_arch = "x86_64")]
             Implementation::Vectorized(key) => key.open_in_place(nonce, associated_data, buffer),
+        }
+    }
+}
+
+/// An expanded AES-128 key for the RFC's counter mode alone, which is erased on drop.
+pub(crate) enum AesCounterKey {
+    Library(aes_counter::AesCounterKey),
+    #[cfg(target_arch = "x86_64")]
+    Vectorized(x86::VectorizedKey),
+}
+
+impl AesCounterKey {
+    pub fn new(key: &[u8; 16]) -> Self {
+        #[cfg(target_arch = "x86_64")]
+        if let Some(instructions) = x86::Instructions::detect_all().next() {
+            return Self::Vectorized(x86::VectorizedKey::new(instructions, key));
+        }
+        Self::Library(aes_counter::AesCounterKey::new(key))
+    }
+
+    /// Encrypts or decrypts `buffer`. The first counter block is `tag` with its last bit set.
+    pub fn apply_keystream(&self, tag: &Tag, buffer: &mut [u8]) {
+        match self {
+            Self::Library(key) => key.apply_keystream(tag, buffer),
+            #[cfg(target_arch = "x86_64")]
+            Self::Vectorized(key) => key.apply_keystream(tag, buffer),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use super::x86::{Instructions, VectorizedKey};
 use super::{AesGcmSivKey, Implementation};
-use crate::{NONCE_LENGTH, TAG_LENGTH, Unauthentic};
+use crate::{NONCE_LENGTH, TAG_LENGTH, Tag, TagInput, Unauthentic, aes_counter, portable};
 
 /// Returns pseudorandom bytes that depend on both arguments.
 fn generate_bytes(seed: usize, length: usize) -> Vec<u8> {
@@ -102,4 +102,41 @@ fn block_counter_wraps_without_a_carry() {
     let expected = seal_zeros(&keys[0]);
     assert!(u32::from_le_bytes(*expected.0.first_chunk().unwrap()) > u32::MAX - LENGTH as u32 / 16);
     assert!(keys[1..].iter().all(|key| seal_zeros(key) == expected));
+}
+
+#[test]
+fn tags_without_a_plaintext_agree() {
+    for seed in 0..500 {
+        let create_input = |index: usize| {
+            let bytes = generate_bytes(seed * 20 + index, 48 + NONCE_LENGTH);
+            let (blocks, nonce) = bytes.as_chunks();
+            TagInput { nonce: nonce.try_into().unwrap(), associated_data: blocks.try_into().unwrap() }
+        };
+        let (inputs, key) = ((0..seed % 20).map(create_input).collect::<Vec<_>>(), generate_bytes(seed, 16));
+        let mut expected_tags = [Tag::default(); 20];
+        portable::AesGcmSivKey::new(&key).compute_tags(&inputs, &mut expected_tags);
+        for key in create_keys(&key) {
+            let mut tags = [Tag::default(); 20];
+            key.compute_tags(&inputs, &mut tags);
+            assert_eq!(tags, expected_tags, "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn counter_mode_of_every_length_agrees_and_wraps_without_a_carry() {
+    for length in 0..2100 {
+        let key = generate_bytes(length, 16).try_into().unwrap();
+        let mut tag: Tag = generate_bytes(length + 1, TAG_LENGTH).try_into().unwrap();
+        if length % 2 == 0 {
+            tag[1..4].fill(0xff);
+        }
+        let mut expected = generate_bytes(0, length + 64);
+        aes_counter::AesCounterKey::new(&key).apply_keystream(&tag, &mut expected[..length]);
+        for instructions in Instructions::detect_all() {
+            let mut buffer = generate_bytes(0, length + 64);
+            VectorizedKey::new(instructions, &key).apply_keystream(&tag, &mut buffer[..length]);
+            assert_eq!(buffer, expected, "{instructions:?}, length {length}");
+        }
+    }
 }

@@ -10,7 +10,7 @@
 
 use zeroize::Zeroize;
 
-use crate::{Nonce, Tag, Unauthentic, split_packet};
+use crate::{Nonce, Tag, TagInput, Unauthentic, split_packet};
 
 const BLOCK_LENGTH: usize = 16;
 const ROUND_KEY_COUNT: usize = 11;
@@ -18,6 +18,8 @@ const ROUND_CONSTANTS: [u128; ROUND_KEY_COUNT - 1] = [1, 2, 4, 8, 16, 32, 64, 12
 const MAX_LANE_COUNT: usize = 4;
 /// The vectors that one iteration of a pass processes.
 const STRIDE: usize = 4;
+/// The same in counter mode. Two AES units with a latency of four cycles need this many.
+const COUNTER_STRIDE: usize = 2 * STRIDE;
 /// The limit of a plaintext and of associated data.
 const MAX_LENGTH: u64 = 1 << 36;
 /// POLYVAL's x¹²⁷ + x¹²⁶ + x¹²¹, divided by x⁶⁴.
@@ -116,6 +118,45 @@ impl<S: Simd> Schedule<'_, S> {
             }
         }
         states
+    }
+
+    /// Adds the keystream from `counter` on to the up to `N` vectors of `bytes`, and returns the next counter.
+    #[inline(always)]
+    fn apply_stride<const N: usize>(self, simd: S, mut counter: S::Vector, bytes: &mut [u8]) -> S::Vector {
+        let mut counters = [counter; N];
+        for index in 0..N {
+            counters[index] = counter;
+            counter = simd.add_words(counter, simd.splat(S::LANE_COUNT as u128));
+        }
+        let keystream = self.encrypt_vectors(simd, counters);
+        for index in 0..N {
+            if index * S::LENGTH < bytes.len() {
+                let chunk = &mut bytes[index * S::LENGTH..];
+                simd.store(chunk, simd.xor(simd.load(chunk), keystream[index]));
+            }
+        }
+        counter
+    }
+
+    /// Encrypts or decrypts `buffer`, whose counter blocks start from `tag`.
+    #[inline(always)]
+    fn apply_keystream(self, simd: S, tag: &Tag, mut buffer: &mut [u8]) {
+        let mut lane_indexes = simd.splat(0);
+        for index in 1..S::LANE_COUNT {
+            lane_indexes = simd.replace_lane(lane_indexes, index, simd.splat(index as u128));
+        }
+        let mut counter = simd.add_words(simd.or(simd.broadcast(tag), simd.splat(TOP_BIT)), lane_indexes);
+        while buffer.len() >= COUNTER_STRIDE * S::LENGTH {
+            counter = self.apply_stride::<COUNTER_STRIDE>(simd, counter, &mut buffer[..COUNTER_STRIDE * S::LENGTH]);
+            buffer = &mut buffer[COUNTER_STRIDE * S::LENGTH..];
+        }
+        if buffer.len() >= STRIDE * S::LENGTH {
+            counter = self.apply_stride::<STRIDE>(simd, counter, &mut buffer[..STRIDE * S::LENGTH]);
+            buffer = &mut buffer[STRIDE * S::LENGTH..];
+        }
+        if !buffer.is_empty() {
+            self.apply_stride::<STRIDE>(simd, counter, buffer);
+        }
     }
 }
 
@@ -273,42 +314,6 @@ impl<S: Simd> MessageKeys<S> {
         let input = simd.xor(multiply(simd, hashes, self.block_powers[0]), self.nonces);
         Schedule::Lanes(&self.round_keys).encrypt_vectors(simd, [simd.xor(simd.or(input, top_bit), top_bit)])[0]
     }
-
-    /// Adds the keystream from `counter` on to the up to `STRIDE` vectors of `bytes`, and returns the next counter.
-    #[inline(always)]
-    fn apply_stride(&self, lane: usize, counter: S::Vector, bytes: &mut [u8]) -> S::Vector {
-        let simd = self.simd;
-        let mut counters = [counter; STRIDE];
-        for index in 1..STRIDE {
-            counters[index] = simd.add_words(counter, simd.splat((index * S::LANE_COUNT) as u128));
-        }
-        let keystream = Schedule::Lane(&self.round_keys, lane).encrypt_vectors(simd, counters);
-        for index in 0..STRIDE {
-            if index * S::LENGTH < bytes.len() {
-                let chunk = &mut bytes[index * S::LENGTH..];
-                simd.store(chunk, simd.xor(simd.load(chunk), keystream[index]));
-            }
-        }
-        simd.add_words(counter, simd.splat((STRIDE * S::LANE_COUNT) as u128))
-    }
-
-    /// Encrypts or decrypts `buffer`, the message in `lane`.
-    #[inline(always)]
-    fn apply_keystream(&self, lane: usize, tag: &Tag, mut buffer: &mut [u8]) {
-        let simd = self.simd;
-        let mut lane_indexes = simd.splat(0);
-        for index in 1..S::LANE_COUNT {
-            lane_indexes = simd.replace_lane(lane_indexes, index, simd.splat(index as u128));
-        }
-        let mut counter = simd.add_words(simd.or(simd.broadcast(tag), simd.splat(TOP_BIT)), lane_indexes);
-        while buffer.len() >= STRIDE * S::LENGTH {
-            counter = self.apply_stride(lane, counter, &mut buffer[..STRIDE * S::LENGTH]);
-            buffer = &mut buffer[STRIDE * S::LENGTH..];
-        }
-        if !buffer.is_empty() {
-            self.apply_stride(lane, counter, buffer);
-        }
-    }
 }
 
 #[inline(always)]
@@ -339,7 +344,7 @@ pub fn seal_message<S: Simd>(
     let mut keys = MessageKeys::new(simd);
     keys.derive_keys(key, broadcast_nonce(simd, nonce), associated_data.len().max(buffer.len()));
     let tag = *simd.get_lane(&keys.compute_tags(keys.hash_message(0, associated_data, buffer)), 0);
-    keys.apply_keystream(0, &tag, buffer);
+    Schedule::Lane(&keys.round_keys, 0).apply_keystream(simd, &tag, buffer);
     keys.erase_keys();
     tag
 }
@@ -361,12 +366,45 @@ pub fn seal_packets<S: Simd>(simd: S, key: &RoundKeys, mut packets: &mut [&mut [
         let tags = keys.compute_tags(hashes);
         for lane in 0..count {
             let (_, plaintext, tag) = split_packet(packets[lane]);
-            keys.apply_keystream(lane, simd.get_lane(&tags, lane), plaintext);
+            Schedule::Lane(&keys.round_keys, lane).apply_keystream(simd, simd.get_lane(&tags, lane), plaintext);
             *tag = *simd.get_lane(&tags, lane);
         }
         packets = &mut packets[count..];
     }
     keys.erase_keys();
+}
+
+/// Hashes with one message in each lane, because `inputs` are short.
+#[inline(always)]
+pub fn compute_tags<S: Simd>(simd: S, key: &RoundKeys, mut inputs: &[TagInput], mut tags: &mut [Tag]) {
+    let mut keys = MessageKeys::new(simd);
+    while let count @ 1.. = inputs.len().min(S::LANE_COUNT) {
+        let (mut nonces, mut hashes) = (simd.splat(0), simd.splat(0));
+        for lane in 0..count {
+            nonces = simd.replace_lane(nonces, lane, broadcast_nonce(simd, &inputs[lane].nonce));
+        }
+        keys.derive_keys(key, nonces, 0);
+        let block_count = inputs[0].associated_data.len();
+        for index in 0..block_count {
+            let mut blocks = simd.splat(0);
+            for lane in 0..count {
+                blocks = simd.replace_lane(blocks, lane, simd.broadcast(&inputs[lane].associated_data[index]));
+            }
+            hashes = multiply(simd, simd.xor(hashes, blocks), keys.block_powers[0]);
+        }
+        let vector = keys.compute_tags(simd.xor(hashes, simd.splat((8 * block_count * BLOCK_LENGTH) as u128)));
+        for lane in 0..count {
+            tags[lane] = *simd.get_lane(&vector, lane);
+        }
+        (inputs, tags) = (&inputs[count..], &mut tags[count..]);
+    }
+    keys.erase_keys();
+}
+
+/// The counter mode alone, under `key` itself.
+#[inline(always)]
+pub fn apply_keystream<S: Simd>(simd: S, key: &RoundKeys, tag: &Tag, buffer: &mut [u8]) {
+    Schedule::Blocks(key).apply_keystream(simd, tag, buffer);
 }
 
 /// Decrypts `buffer`, or fills it with zeros if `tag` is not its tag.
@@ -381,7 +419,7 @@ pub fn open_message<S: Simd>(
 ) -> Result<(), Unauthentic> {
     let mut keys = MessageKeys::new(simd);
     keys.derive_keys(key, broadcast_nonce(simd, nonce), associated_data.len().max(buffer.len()));
-    keys.apply_keystream(0, tag, buffer);
+    Schedule::Lane(&keys.round_keys, 0).apply_keystream(simd, tag, buffer);
     let expected_tags = keys.compute_tags(keys.hash_message(0, associated_data, buffer));
     keys.erase_keys();
     if simd.is_zero(simd.xor(expected_tags, simd.broadcast(tag))) {

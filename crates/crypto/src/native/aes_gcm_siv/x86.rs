@@ -7,7 +7,7 @@ use std::arch::x86_64::*;
 use zeroize::Zeroizing;
 
 use super::vectorized::{self, Block, RoundKeys, Simd};
-use crate::{Nonce, Tag, Unauthentic};
+use crate::{Nonce, Tag, TagInput, Unauthentic};
 
 /// Exists only on a CPU with AVX2, VAES and VPCLMULQDQ.
 #[derive(Clone, Copy, Debug)]
@@ -52,7 +52,7 @@ macro_rules! dispatch {
     }};
 }
 
-/// The key-generating key of AES-128-GCM-SIV.
+/// An AES-128 key: the key-generating key of AES-128-GCM-SIV, or one for its counter mode alone.
 pub struct VectorizedKey {
     instructions: Instructions,
     round_keys: Zeroizing<RoundKeys>,
@@ -74,6 +74,16 @@ impl VectorizedKey {
     pub fn seal_packets(&self, packets: &mut [&mut [u8]]) {
         let key = &*self.round_keys;
         dispatch!(self.instructions, seal_packets(key: &RoundKeys, packets: &mut [&mut [u8]]) -> ());
+    }
+
+    pub fn compute_tags(&self, inputs: &[TagInput], tags: &mut [Tag]) {
+        let key = &*self.round_keys;
+        dispatch!(self.instructions, compute_tags(key: &RoundKeys, inputs: &[TagInput], tags: &mut [Tag]) -> ());
+    }
+
+    pub fn apply_keystream(&self, tag: &Tag, buffer: &mut [u8]) {
+        let key = &*self.round_keys;
+        dispatch!(self.instructions, apply_keystream(key: &RoundKeys, tag: &Tag, buffer: &mut [u8]) -> ());
     }
 
     pub fn open_in_place<'a>(
