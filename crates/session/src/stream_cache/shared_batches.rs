@@ -18,12 +18,15 @@ const BOUNDARY_INTERVAL: Duration = Duration::from_millis(30);
 /// Covers the cache's usual retention.
 const MAX_BOUNDARY_COUNT: usize = 128;
 const MAX_BATCH_COUNT: usize = 16 * MAX_LAYER_COUNT;
+/// A batch of a backlog is kept for this many boundaries after its last use, because the next joiner needs it too. One that
+/// ends with the newest bundles is soon of no use.
+const BACKLOG_BOUNDARY_COUNT: u8 = 16;
 
 struct SharedBatch {
     key: BatchKey,
     batch: Batch,
-    /// Whether a feed has used it since the last boundary.
-    is_used: bool,
+    /// The boundaries that it outlasts unless a feed uses it again.
+    remaining_count: u8,
 }
 
 #[derive(Default)]
@@ -46,7 +49,11 @@ impl SharedBatches {
             self.boundaries.pop_front();
         }
         self.boundaries.push_back((end_index, number));
-        self.batches.retain_mut(|batch| std::mem::take(&mut batch.is_used));
+        self.batches.retain_mut(|batch| {
+            let is_kept = batch.remaining_count > 0;
+            batch.remaining_count -= u8::from(is_kept);
+            is_kept
+        });
     }
 
     /// Returns the newest boundary.
@@ -64,7 +71,7 @@ impl SharedBatches {
     /// Returns the position of the batch for `key`, if it exists.
     pub fn find_batch(&mut self, key: &BatchKey) -> Option<usize> {
         let position = self.batches.iter().rposition(|batch| batch.key == *key)?;
-        self.batches[position].is_used = true;
+        self.batches[position].remaining_count = self.get_retention_count(key);
         Some(position)
     }
 
@@ -73,8 +80,13 @@ impl SharedBatches {
         if self.batches.len() == MAX_BATCH_COUNT {
             self.batches.remove(0);
         }
-        self.batches.push(SharedBatch { key, batch, is_used: false });
+        let remaining_count = self.get_retention_count(&key) - 1;
+        self.batches.push(SharedBatch { key, batch, remaining_count });
         self.batches.len() - 1
+    }
+
+    fn get_retention_count(&self, key: &BatchKey) -> u8 {
+        if Some(key.indexes.end) < self.get_last_boundary() { BACKLOG_BOUNDARY_COUNT } else { 1 }
     }
 
     pub fn get_batch(&self, position: usize) -> &Batch {
@@ -91,4 +103,21 @@ fn backlogs_with_different_starts_converge_on_the_same_boundaries() {
     };
     assert!((0..40).all(|start| split_backlog(start) == split_backlog(0)));
     assert_eq!(shared.get_last_boundary(), Some(198));
+}
+
+#[test]
+fn batch_of_a_backlog_outlasts_one_of_the_newest_bundles() {
+    let mut shared = SharedBatches::default();
+    let record_bundles = |shared: &mut SharedBatches, indexes: Range<u64>| {
+        indexes.for_each(|index| shared.record_bundle(Instant::from_micros(index * 40_000), index));
+    };
+    record_bundles(&mut shared, 1..11);
+    let keys = [0..5, 5..10].map(|indexes| BatchKey { indexes, layers: Default::default(), shape: Default::default() });
+    for key in &keys {
+        shared.insert_batch(key.clone(), Batch::new([].iter(), key.shape));
+    }
+    record_bundles(&mut shared, 11..20);
+    assert_eq!(keys.each_ref().map(|key| shared.find_batch(key).is_some()), [true, false]);
+    record_bundles(&mut shared, 20..40);
+    assert_eq!(shared.find_batch(&keys[0]), None);
 }
