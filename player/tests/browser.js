@@ -138,6 +138,17 @@ export class PlayerPage {
     }
   }
 
+  /**
+   * @param {string} selector
+   * @param {string} expected A part of the element's text.
+   */
+  async waitForText(selector, expected) {
+    await waitUntil(
+      () => this.page.innerText(selector),
+      (text) => text.includes(expected),
+    );
+  }
+
   /** @returns {Promise<Statistics>} */
   getStatistics() {
     return this.page.evaluate(async (url) => (await import(url)).statistics, "./main.js");

@@ -35,11 +35,14 @@ export function formatInputs({ toneHz, left, right }) {
 /**
  * Starts a Chromium whose microphone and camera are those of `party`, and which grants every permission.
  * @param {typeof SOURCE} party
- * @param {boolean} hasMotion Replaces the picture by one that fills any bitrate.
+ * @param {string} [motionSize] Replaces the picture by one of this size that fills any bitrate.
  */
-export async function launchChromium(party, hasMotion = false) {
+export async function launchChromium(party, motionSize) {
   const directory = await mkdtemp(join(tmpdir(), "blindrelay-devices-"));
-  const { audio, video } = { ...formatInputs(party), ...(hasMotion && { video: "-f lavfi -i testsrc2=640x360:r=30" }) };
+  const { audio, video } = {
+    ...formatInputs(party),
+    ...(motionSize && { video: `-f lavfi -i testsrc2=${motionSize}:r=30` }),
+  };
   const args = `-loglevel error ${audio} ${video} -map 0 -t 1 microphone.wav -map 1 -t 1 -pix_fmt yuv420p camera.y4m`;
   await promisify(execFile)("ffmpeg", args.split(" "), { cwd: directory });
   const browser = await launchBrowser(
@@ -154,17 +157,6 @@ export class CallPage extends PlayerPage {
     await desk.waitForState("ringing", `${name} is calling`);
     await desk.pressButton("Accept");
     await Promise.all([this.waitForState("connected", "Connected"), desk.waitForState("connected", name)]);
-  }
-
-  /**
-   * @param {string} selector
-   * @param {string} expected A part of the element's text.
-   */
-  async waitForText(selector, expected) {
-    await waitUntil(
-      () => this.page.innerText(selector),
-      (text) => text.includes(expected),
-    );
   }
 
   /** @param {string} expected As in `getPicture`. */

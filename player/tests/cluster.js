@@ -15,7 +15,8 @@ import { promisify } from "node:util";
 /** @import { AddressInfo } from "node:net" */
 
 const ROOT_DIRECTORY = resolve(import.meta.dirname, "../..");
-export const BINARY = resolve(ROOT_DIRECTORY, process.env.CARGO_TARGET_DIR ?? "target", "debug/blindrelay");
+const { CARGO_TARGET_DIR = "target", BLINDRELAY_PROFILE = "debug" } = process.env;
+export const BINARY = resolve(ROOT_DIRECTORY, CARGO_TARGET_DIR, BLINDRELAY_PROFILE, "blindrelay");
 export const PLAYER_DIRECTORY = join(ROOT_DIRECTORY, "dist/player");
 /** Bounds every wait. It is far above the expected times, so that a loaded machine does not fail a test. */
 export const TIMEOUT_MS = Number(process.env.TEST_TIMEOUT_MS ?? 90_000);

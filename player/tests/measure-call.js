@@ -5,6 +5,8 @@
 //
 // The figures are for the direction from the source, which alone sends video and the file.
 
+/** @import { ProbeRecord } from "./probes.js" */
+
 import { randomBytes } from "node:crypto";
 import { writeFile } from "node:fs/promises";
 import { join } from "node:path";
@@ -15,13 +17,19 @@ import { CallPage, REPORTER, SOURCE, launchChromium } from "./call-page.js";
 import { Cluster } from "./cluster.js";
 import { launchFirefox } from "./firefox.js";
 import { ImpairedPath } from "./path.js";
+import {
+  getQuantile,
+  installMovingCamera,
+  installProbes,
+  listIntervals,
+  readRecords,
+  summarizeVideo,
+} from "./probes.js";
 
 /** The encoder and the jitter buffer adapt in this time. */
 const WARM_UP_MS = 12_000;
 const AUDIO_DEADLINE_MS = 400;
 const PACKET_DURATION_MS = 20;
-/** A picture that stays this long is frozen. WebRTC's statistics have about this bound at 20 to 30 pictures a second. */
-const FREEZE_MS = 200;
 
 const { values: options } = parseArgs({
   options: {
@@ -36,80 +44,9 @@ const { values: options } = parseArgs({
   },
 });
 
-/** @typedef {[kind: string, time: number, timestampMs: number, length: number]} Record */
-
-/** Runs in a page and in its worker: reports when media passes the codecs, the jitter buffer and the canvas. */
-function installProbes() {
-  const channel = new BroadcastChannel("probes");
-  const report = (/** @type {string} */ kind, timestampMs = 0, length = 0) =>
-    channel.postMessage([kind, Date.now(), timestampMs, length]);
-  /** @type {(type: any, name: string, handleCall: (value: any) => unknown) => void} */
-  const observeMethod = ({ prototype }, name, handleCall) => {
-    const method = prototype[name];
-    prototype[name] = function (/** @type {unknown[]} */ ...args) {
-      handleCall(args[0]);
-      return method.apply(this, args);
-    };
-  };
-  observeMethod(AudioEncoder, "encode", (audio) => report("captured", audio.timestamp / 1000));
-  observeMethod(
-    AudioDecoder,
-    "decode",
-    (chunk) => chunk.byteLength > 1 && report("arrived", chunk.timestamp / 1000, chunk.byteLength),
-  );
-  observeMethod(VideoDecoder, "decode", (chunk) => report("picture", 0, chunk.byteLength));
-  observeMethod(VideoDecoder, "decode", (chunk) => chunk.type === "key" && report("keyframe", 0, chunk.byteLength));
-  if (globalThis.document) {
-    observeMethod(CanvasRenderingContext2D, "drawImage", () => report("shown"));
-    /** @type {unknown[]} */
-    const records = [];
-    Object.assign(window, {
-      records,
-      probes: Object.assign(new BroadcastChannel("probes"), {
-        onmessage: (/** @type {MessageEvent} */ { data }) => records.push(data),
-      }),
-    });
-  } else {
-    const post = postMessage;
-    globalThis.postMessage = (/** @type {any} */ message, /** @type {any} */ options) => {
-      const [event] = message.events ?? [];
-      if (event?.type === "playout") {
-        report("played", event.positionMs);
-      }
-      post(message, options);
-    };
-  }
-}
-
-/** Runs in a page. Firefox's fake camera has one color, so this replaces it by a picture that fills a bitrate. */
-function installMovingCamera() {
-  const canvas = Object.assign(document.createElement("canvas"), { width: 640, height: 360 });
-  const context = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
-  setInterval(() => {
-    for (let index = 0; index < 12; index++) {
-      context.fillStyle = `hsl(${360 * Math.random()} 70% 50%)`;
-      context.fillRect(640 * Math.random(), 360 * Math.random(), 40, 40);
-    }
-  }, 1000 / 30);
-  navigator.mediaDevices.getUserMedia = async () => canvas.captureStream(30);
-}
-
-/**
- * @param {number[]} values
- * @param {number} share
- */
-function getQuantile(values, share) {
-  return Math.round(values.toSorted((a, b) => a - b)[Math.floor((values.length - 1) * share)] ?? NaN);
-}
-
-/** @param {number[]} times */
-function listIntervals(times) {
-  return times.slice(1).map((time, index) => time - Number(times[index]));
-}
-
 const [cluster, path] = [new Cluster(), new ImpairedPath()];
 const browsers = await Promise.all([
-  options.firefox ? launchFirefox(SOURCE.toneHz) : launchChromium(SOURCE, true),
+  options.firefox ? launchFirefox(SOURCE.toneHz) : launchChromium(SOURCE, "640x360"),
   launchChromium(REPORTER),
 ]);
 try {
@@ -159,10 +96,8 @@ try {
     : await desk.page.evaluate(() => document.querySelector("progress")?.value);
   await sleep(AUDIO_DEADLINE_MS);
 
-  const [sent = [], received = []] = await Promise.all(
-    [source, desk].map(({ page }) => page.evaluate(() => /** @type {Record[]} */ (Reflect.get(window, "records")))),
-  );
-  const selectRecords = (/** @type {Record[]} */ records, /** @type {string} */ expected, until = end) =>
+  const [sent = [], received = []] = await Promise.all([source, desk].map(readRecords));
+  const selectRecords = (/** @type {ProbeRecord[]} */ records, /** @type {string} */ expected, until = end) =>
     records.filter(([kind, time]) => kind === expected && time >= start && time < until);
   // A packet's first sample precedes its capture by the packet's duration.
   const captureTimes = new Map(
@@ -178,13 +113,9 @@ try {
         time - Number(captureTimes.get(position - (position % PACKET_DURATION_MS))) - (position % PACKET_DURATION_MS),
     )
     .filter(Number.isFinite);
-  const pictureIntervals = listIntervals([start, ...selectRecords(received, "shown").map(([, time]) => time), end]);
-  const meanInterval = (end - start) / pictureIntervals.length;
-  const freezes = pictureIntervals.filter((interval) => interval >= FREEZE_MS);
-  const sum = (/** @type {number[]} */ values) => values.reduce((total, value) => total + value, 0);
   const formatPercent = (/** @type {number} */ share) => Number((100 * share).toFixed(2));
   const getKbps = (/** @type {number} */ length) => Math.round((8 * length) / (end - start));
-  const findFirstArrival = (/** @type {Record[]} */ records) =>
+  const findFirstArrival = (/** @type {ProbeRecord[]} */ records) =>
     Number(records.find(([kind]) => kind === "arrived")?.[1]);
   const result = {
     ringAfterMs: answerTime - dialTime,
@@ -199,10 +130,7 @@ try {
     maxAudioGapMs: Math.max(...listIntervals([start, ...arrivals.map(([, time]) => time)])),
     ...(options.video && {
       estimateKbps: Math.round((await source.getCallStatistics()).bitsPerSecond / 1000),
-      videoKbps: getKbps(sum(selectRecords(received, "picture").map(([, , , length]) => length))),
-      keyframeLengths: selectRecords(received, "keyframe").map(([, , , length]) => length),
-      picturesPerSecond: Math.round(1000 / meanInterval),
-      frozenPercent: pictureIntervals.length > 1 ? formatPercent(sum(freezes) / (end - start)) : 100,
+      ...summarizeVideo(received, start, end),
     }),
     ...(options.file && { fileKbps: getKbps(Number(fileLength)) }),
     errors: [...source.errors, ...desk.errors],

@@ -22,6 +22,8 @@ export class ImpairedPath {
   packetCounts = { uplink: 0, downlink: 0 };
   /** Their IP bytes. */
   byteCounts = { uplink: 0, downlink: 0 };
+  /** @type {Record<number, number>} By the port of their proxy. */
+  gatewayPorts = {};
   #queueEnds = { uplink: 0, downlink: 0 };
 
   /**
@@ -53,6 +55,7 @@ export class ImpairedPath {
       this.#queueDatagram("uplink", inside, datagram, gatewayPort);
     });
     await once(outside, "listening");
+    this.gatewayPorts[outside.address().port] = gatewayPort;
     return outside.address().port;
   }
 

@@ -62,16 +62,56 @@ function installFakeScreen() {
   };
 }
 
-test("the studio of `dev` reaches its player", async (context) => {
+test("the studio of `dev` announces, takes questions, and sends its media and captions to the player", async (context) => {
   const dev = new Process(BINARY, ["dev", "--json", "--relays", "1", "--player", PLAYER_DIRECTORY], ".");
   context.after(() => dev.stopProcess("SIGINT"));
   await dev.waitForOutput("studio_link");
   const result = JSON.parse(String(dev.output.split("\n").find((line) => line.includes("studio_link"))));
   const studio = (await StudioPage.open(browser, result.studio_link, LAPTOP)).closeAfter(context);
+  studio.page.on("dialog", (dialog) => dialog.accept());
   const player = await openPlayer(context, result.link);
   await studio.pressButton("Open the studio");
+  await studio.page.getByLabel("Title", { exact: true }).fill("The budget");
+  await studio.page.getByLabel("Start time").fill("2099-03-04T18:30");
+  await studio.pressButton("Announce");
+  await studio.waitForState("announced", "Announced");
+  await player.waitForText("#title", "The budget");
+  await player.waitForText("#explanation", "6:30");
+  await studio.waitForText("#viewer-count", "1");
+
+  const question = "<b>Who</b> signed it?";
+  await player.page.click("#ask");
+  await player.page.fill("#question", question);
+  await player.page.click("#send-question");
+  await studio.waitForText("#question-list", question);
+  const { receivedPictureCount, receivedAudioCount } = await player.getStatistics();
+  assert.equal(receivedPictureCount + receivedAudioCount, 0);
   await studio.goLive();
   await Promise.all([waitForColors(player, EDITOR.colors), player.waitForTone(EDITOR.toneHz)]);
+  await studio.pressButton("Show to all");
+  await player.waitForText("#shown-text", question);
+  // A caption can expire before a busy host has shown it.
+  const sendCaption = async () => {
+    await studio.page.fill("#caption", "Good evening");
+    await studio.page.press("#caption", "Enter");
+    await player.waitForProgress();
+    return player.page.innerText("#captions");
+  };
+  await waitUntil(sendCaption, (text) => text.includes("Good evening"));
+  await waitUntil(
+    () => studio.page.innerText("#shares"),
+    (text) => /\dp\s.*100%/.test(text),
+  );
+  await studio.saveScreenshot("question");
+
+  // The texts outlast a reload, and are stored only as ciphertext.
+  assert.doesNotMatch(await studio.page.evaluate(() => JSON.stringify(localStorage)), /budget|signed/);
+  await studio.page.reload();
+  await studio.pressButton("Go live again");
+  await studio.waitForText("#question-list .shown", question);
+  await studio.pressButton("Mute asker");
+  await player.page.waitForSelector("#shown-question", { state: "hidden" });
+  await player.waitForText("#title", "The budget");
 });
 
 test("an editor replaces a broadcast, stays on air when hidden or reloaded, and ends", async (context) => {

@@ -8,8 +8,9 @@ import { HAS_WEB_TRANSPORT } from "../driver.js";
 import { fetchManifest } from "../site.js";
 import { loadRecord, saveRecord } from "../storage.js";
 
+/** @template {Desk} [PageDesk=Desk] The class of the page's own module. */
 export class CredentialStore {
-  /** @type {Desk | undefined} */
+  /** @type {PageDesk | undefined} */
   #desk;
   #isStored = true;
   #host;
@@ -53,7 +54,7 @@ export class CredentialStore {
   /**
    * @param {PartyHost} host
    * @param {Promise<unknown>} loading Of the WebAssembly module.
-   * @param {(credential: string, passphrase: string, manifest: string) => Desk} createDesk
+   * @param {(credential: string, passphrase: string, manifest: string) => PageDesk} createDesk
    */
   constructor(host, loading, createDesk) {
     this.#host = host;

@@ -2,7 +2,7 @@
 
 /** @import { Content } from "../media/video-encoder.js" */
 /** @import { AirGate } from "./air-gate.js" */
-/** @import { PublisherEvent, PublisherStateEvent, StatusReport } from "./messages.js" */
+/** @import { PublisherEvent, PublisherStateEvent, Question, StatusReport } from "./messages.js" */
 /** @import { Publisher } from "./module.js" */
 
 import { followManifest } from "../call/manifest-refresh.js";
@@ -57,6 +57,14 @@ export class BroadcastHost {
     },
     /** Sends the media as soon as the publisher has the channel. */
     startProgram: () => this.#setHasProgram(!this.#state.isEnded),
+    setInfo: (/** @type {Parameters<Publisher["setInfo"]>} */ ...info) =>
+      this.runCommand((publisher) => publisher.setInfo(...info)),
+    sendCaption: (/** @type {string} */ text, /** @type {number} */ durationMs) =>
+      this.runCommand((publisher) => publisher.sendCaption(text, durationMs)),
+    takeQuestions: (/** @type {number} */ maxCount) =>
+      /** @type {Question[]} */ (this.#publisher?.takeQuestions(Math.max(0, maxCount)) ?? []),
+    setMuted: (/** @type {Question["asker"]} */ asker, /** @type {boolean} */ isMuted) =>
+      this.runCommand((publisher) => publisher.setMuted(Uint8Array.from(asker), isMuted)),
     takeOver: () => this.runCommand((publisher) => publisher.takeOver()),
     endBroadcast: () => {
       this.#setHasProgram(false);

@@ -16,6 +16,9 @@ const FINAL_STATES = ["access-expired", "credential-revoked", "foreign"];
 export class BroadcastView {
   /** Is called when `mode` or `isOnAir` may have changed. */
   onChange = () => {};
+  /** Are called when a publisher has been created, and when the editor has ended a broadcast that was on air. */
+  onStart = () => {};
+  onEnd = () => {};
   /**
    * What the editor has asked for.
    * @type {Session["mode"]}
@@ -42,6 +45,7 @@ export class BroadcastView {
           this.startBroadcast("live", undefined);
         }
       },
+      announce: () => this.startBroadcast("announced", undefined),
       "take-over": () => {
         worker.callMethod("takeOver");
         this.showState("starting");
@@ -71,6 +75,7 @@ export class BroadcastView {
     if (this.mode === "idle") {
       this.#worker.callMethod("startPublisher", interrupted?.incarnationNumber);
       this.#stateName = "starting";
+      this.onStart();
     }
     if (mode === "live") {
       this.#worker.callMethod("startProgram");
@@ -115,6 +120,7 @@ export class BroadcastView {
     setText("go-live", !microphone.track && microphone.problem ? "Go live without microphone" : "Go live");
     setText("end", this.isOnAir ? "End" : "Cancel");
     setShown("go-live", this.mode !== "live" && name !== "occupied" && !FINAL_STATES.includes(name));
+    setShown("announce", this.mode === "idle" && !FINAL_STATES.includes(name));
     setShown("take-over", name === "occupied");
     setShown("end", this.mode !== "idle");
     if (focused?.closest("#call [hidden]")) {
@@ -126,6 +132,9 @@ export class BroadcastView {
 
   #endBroadcast() {
     this.#worker.callMethod("endBroadcast");
+    if (this.isOnAir) {
+      this.onEnd();
+    }
     this.#setIdle(this.isOnAir ? "ended" : "ready");
   }
 

@@ -7,14 +7,17 @@
 import { DeviceControls } from "../call/device-controls.js";
 import { CHAT_MARKUP, DEVICES_MARKUP, TOGGLES_MARKUP } from "../call/markup.js";
 import { CredentialGate } from "../credential/gate.js";
-import { getElement, setShown, setText } from "../dom.js";
+import { getElement, setText } from "../dom.js";
 import { WorkerClient } from "../rpc.js";
 import { BroadcastView } from "./broadcast-view.js";
 import { GuestView } from "./guest-view.js";
+import { Notes } from "./notes.js";
 import { Program } from "./program.js";
+import { QuestionView } from "./question-view.js";
 import { session, updateSession } from "./session.js";
 import { STATE_TEXTS, describeError } from "./states.js";
 import { StatusView } from "./status-view.js";
+import { TextView } from "./text-view.js";
 
 /** @typedef {WorkerClient<typeof methods, StudioEvent>} StudioWorker */
 
@@ -32,6 +35,9 @@ const broadcast = new BroadcastView(worker, devices);
 const guest = new GuestView(worker, devices);
 const program = new Program(devices, () => guest.getAiredPicture());
 const status = new StatusView();
+const notes = new Notes(worker);
+const texts = new TextView(worker, notes);
+const questions = new QuestionView(worker, notes);
 const interrupted = { ...session };
 const gate = new CredentialGate(worker, {
   stateTexts: {
@@ -58,6 +64,8 @@ async function openStudio(resumes) {
   }
   guest.callUrl = gate.callUrl;
   await worker.callMethod("setMixPort", /** @type {MessagePort} */ (devices.audio?.createMixPort()));
+  await notes.loadNotes();
+  showNotes();
   devices.setInCall(true);
   isOpen = true;
   if (resumes && interrupted.mode !== "idle") {
@@ -69,6 +77,11 @@ async function openStudio(resumes) {
     broadcast.showState();
   }
   await guest.loadInvite();
+}
+
+function showNotes() {
+  texts.showNotes();
+  questions.showNotes();
 }
 
 function handleDeviceChange() {
@@ -107,13 +120,26 @@ function handleEvent(event) {
       return broadcast.handleState(event);
     case "status":
       broadcast.updateDuration();
+      questions.takeQuestions(event.queuedQuestionCount);
       return broadcast.mode === "idle" || status.showStatus(event);
     default:
       return guest.handleEvent(event);
   }
 }
 
+broadcast.onStart = () => {
+  notes.applyNotes();
+  questions.applyMutes();
+};
+broadcast.onEnd = () => {
+  // The next broadcast must not start with them.
+  notes.startTime = "";
+  notes.questions.forEach((question) => (question.isShown = false));
+  notes.applyNotes();
+  showNotes();
+};
 broadcast.onChange = () => {
+  texts.setOnAir(broadcast.isOnAir);
   guest.setProgram(broadcast.mode === "live", broadcast.isOnAir);
   if (broadcast.mode === "idle") {
     status.showStatus(undefined);
@@ -138,7 +164,6 @@ addEventListener("click", () => devices.audio?.context.resume());
 addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
 
 setText("resume", RESUME_LABELS[interrupted.mode]);
-setShown("resume", interrupted.mode !== "idle");
 if (interrupted.mode === "idle") {
   // The first button is the one that Enter presses.
   getElement("resume", HTMLElement).remove();

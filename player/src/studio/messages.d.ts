@@ -16,12 +16,16 @@ export type PublisherEvent =
   | { type: "bitrate"; bitsPerSecond: number };
 
 export type StatusReport = {
-  uplink?: { relay: string; loss: number; roundTripMs: number; backlogMs: number };
+  uplink?: { relay: string; health: string; loss: number; roundTripMs: number; backlogMs: number };
   byteCount: number;
-  deliveredFrameCount: number;
-  lostFrameCount: number;
+  /** `renditionCounts` is by number, and at 0 has the viewers without video. */
+  audience?: { viewerCount: number; stalledCount: number; renditionCounts: number[] };
+  queuedQuestionCount: number;
   needsDistributors: boolean;
 };
+
+/** `asker` is the bytes of a subscriber's pseudonym. */
+export type Question = { asker: number[]; text: string };
 
 export type RenditionRow = { number: number; width: number; height: number; bitrate: number };
 

@@ -1,4 +1,4 @@
-// What a studio needs to continue after a reload or a crash. It has no secret, and is readable before the passphrase.
+// What a studio needs to continue after a reload or a crash. It is readable before the passphrase, except for the notes.
 
 /** @import { DeviceChoices } from "../call/device-controls.js" */
 
@@ -14,6 +14,7 @@ const MAX_INTERRUPTION_MS = 3_600_000;
  * @property {number} saveTime
  * @property {number} [liveTime] When the editor went live.
  * @property {number} [incarnationNumber]
+ * @property {string} [sealedNotes]
  */
 
 /** @returns {Session} */

@@ -5,6 +5,14 @@
 import { CARRIER_TEXTS } from "../call/panel.js";
 import { createElement, getElement, setShown, setText } from "../dom.js";
 
+/** @type {Record<string, string>} */
+const HEALTH_TEXTS = {
+  good: "Your connection is good",
+  limited: "Your connection limits the quality",
+  poor: "Your connection is too slow: the audience misses video or sound",
+  none: "No connection to a server",
+};
+
 /** @param {number} bitrate */
 function formatBitrate(bitrate) {
   return bitrate >= 1e6 ? `${(bitrate / 1e6).toFixed(1)} Mbit/s` : `${Math.round(bitrate / 1000)} kbit/s`;
@@ -26,7 +34,7 @@ export class StatusView {
     if (!status) {
       return;
     }
-    const { uplink, byteCount, renditions } = status;
+    const { uplink, byteCount } = status;
     const [previous, time] = [this.#previous, performance.now()];
     this.#previous = { byteCount, time };
     setText(
@@ -36,14 +44,35 @@ export class StatusView {
     setText("loss", uplink ? formatPercent(uplink.loss) : "–");
     setText("round-trip", uplink ? `${Math.round(uplink.roundTripMs)} ms` : "–");
     setText("connection", uplink ? `Through the relay ${uplink.relay}, over ${CARRIER_TEXTS[status.carrier]}.` : "");
-    const rows = renditions.map(({ height, bitrate }) =>
+    const health = uplink?.health ?? "none";
+    getElement("health", HTMLElement).className = health;
+    setText("health", HEALTH_TEXTS[health] ?? health);
+    const advice =
+      "Viewers may wait long to join, since this page admits them itself. Ask your organization for key distributors.";
+    setText("audience-notice", status.needsDistributors ? advice : "");
+    this.#showAudience(status);
+  }
+
+  /** @param {StatusEvent} status */
+  #showAudience({ audience, renditions }) {
+    const { viewerCount = 0, stalledCount = 0, renditionCounts = [] } = audience ?? {};
+    setText("viewer-count", audience ? viewerCount.toLocaleString("en") : "–");
+    setText("viewer-label", renditions.length > 0 ? "watching" : "connected");
+    const createRow = (/** @type {string} */ label, /** @type {string} */ detail, /** @type {number} */ count) =>
       createElement(
         "tr",
         {},
-        createElement("th", { scope: "row" }, `${height}p`),
-        createElement("td", {}, formatBitrate(bitrate)),
+        createElement("th", { scope: "row" }, label),
+        createElement("td", {}, detail),
+        createElement("td", {}, createElement("meter", { value: count / (viewerCount || 1), ariaHidden: "true" })),
+        createElement("td", {}, formatPercent(count / (viewerCount || 1))),
+      );
+    getElement("shares", HTMLElement).replaceChildren(
+      ...renditions.map(({ number, height, bitrate }) =>
+        createRow(`${height}p`, formatBitrate(bitrate), renditionCounts[number] ?? 0),
       ),
+      createRow("No video", "", renditionCounts[0] ?? 0),
+      createRow("Stalled", "", stalledCount),
     );
-    getElement("shares", HTMLElement).replaceChildren(...rows);
   }
 }

@@ -34,6 +34,8 @@ export const methods = {
   /** Takes the channel once it is free, or at once from this studio's incarnation `predecessorNumber`. */
   startPublisher: (/** @type {number | undefined} */ predecessorNumber) =>
     broadcast.setPublisher(new Publisher(store.desk, predecessorNumber, HAS_WEB_TRANSPORT)),
+  sealNotes: (/** @type {string} */ text) => store.desk.sealNotes(text),
+  openNotes: (/** @type {string} */ sealed) => store.desk.openNotes(sealed),
   setOnAir: (/** @type {boolean} */ isOnAir) => gate.setOnAir(isOnAir),
 };
 exposeMethods(methods);

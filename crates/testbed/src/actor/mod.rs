@@ -30,6 +30,7 @@ pub use credentials::Credentials;
 pub use generator::{Generator, Network, SocketId};
 use serde::{Deserialize, Serialize};
 pub use server::{Colluder, ServerActor};
+pub use signature_cache::SharedSignatureCache;
 
 use crate::plan::{Deployment, Member, Plan};
 use crate::record::RunTime;

@@ -1,5 +1,6 @@
 //! What only a publisher tells the scripts. `player/src/studio/messages.d.ts` declares the same types.
 
+use blindrelay_client_core::audience::AudienceSummary;
 use blindrelay_client_core::{PublisherEnd, PublisherState, UplinkStatus};
 use serde::Serialize;
 
@@ -33,6 +34,7 @@ pub fn get_state_name(state: PublisherState) -> &'static str {
 #[serde(rename_all = "camelCase")]
 pub struct UplinkReport {
     relay: String,
+    health: &'static str,
     loss: f64,
     round_trip_ms: f64,
     backlog_ms: f64,
@@ -42,11 +44,38 @@ impl From<UplinkStatus> for UplinkReport {
     fn from(status: UplinkStatus) -> Self {
         Self {
             relay: status.relay.to_string(),
+            health: status.health.into(),
             loss: status.loss,
             round_trip_ms: status.round_trip.as_secs_f64() * 1000.0,
             backlog_ms: status.backlog.as_secs_f64() * 1000.0,
         }
     }
+}
+
+/// The viewers, as the relays count them.
+#[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
+pub struct AudienceReport {
+    viewer_count: f64,
+    stalled_count: f64,
+    rendition_counts: Vec<f64>,
+}
+
+impl From<AudienceSummary> for AudienceReport {
+    fn from(summary: AudienceSummary) -> Self {
+        Self {
+            viewer_count: summary.viewer_count as f64,
+            stalled_count: summary.stalled_count as f64,
+            rendition_counts: summary.rendition_counts.map(|count| count as f64).into(),
+        }
+    }
+}
+
+/// A subscriber's question.
+#[derive(Serialize)]
+pub struct QuestionReport {
+    pub asker: [u8; 16],
+    pub text: String,
 }
 
 /// A publisher's gauges and totals.
@@ -56,8 +85,7 @@ pub struct StatusReport {
     pub uplink: Option<UplinkReport>,
     /// The payload bytes that were sealed.
     pub byte_count: f64,
-    pub delivered_frame_count: f64,
-    /// The frames that did not reach the relay, or for whose rendition the uplink had no room.
-    pub lost_frame_count: f64,
+    pub audience: Option<AudienceReport>,
+    pub queued_question_count: f64,
     pub needs_distributors: bool,
 }

@@ -1,15 +1,17 @@
 //! An editor's publisher.
 
 mod event;
+mod notes;
 
 use std::time::Duration;
 
+use blindrelay_client_core::audience::{BroadcastInfo, Caption};
 use blindrelay_client_core::{PublisherConfig, PublisherEvent, PublisherNode, PublisherState, TrustHolder};
 use blindrelay_e2ee::OutgoingFrame;
-use blindrelay_proto::{Bootstrap, Entropy, Reachable, Role};
+use blindrelay_proto::{Bootstrap, Entropy, Reachable, Role, SubscriberId, UnixTime};
 use wasm_bindgen::prelude::*;
 
-use self::event::{StatusReport, StudioEvent, get_state_name};
+use self::event::{QuestionReport, StatusReport, StudioEvent, get_state_name};
 use crate::access::read_manifest;
 use crate::desk::Desk;
 use crate::driver::{Driver, export_tunnel_methods};
@@ -47,8 +49,10 @@ impl Publisher {
     pub fn new(studio: &Desk, predecessor_number: Option<f64>, has_web_transport: bool) -> Self {
         let mut driver = Driver::new(&Bootstrap::default(), has_web_transport);
         let config = PublisherConfig { signer: studio.signer.clone(), trust: studio.trust.clone(), audit: None };
+        let mut node = PublisherNode::new_standby(config, driver.get_now(), Entropy::from_system());
+        node.enable_audience_summary();
         Self {
-            node: PublisherNode::new_standby(config, driver.get_now(), Entropy::from_system()),
+            node,
             driver,
             packer: FramePacker::default(),
             renditions: Vec::new(),
@@ -106,6 +110,44 @@ impl Publisher {
         self.node.stop_rendition(rendition);
     }
 
+    /// Sets what all viewers are told. Throws the reason if a text is refused.
+    #[wasm_bindgen(js_name = setInfo)]
+    pub fn set_info(
+        &mut self,
+        title: String,
+        start_time_ms: Option<f64>,
+        accepts_questions: bool,
+        shown_question: Option<String>,
+    ) -> Result<(), String> {
+        let mut info = BroadcastInfo::default();
+        (info.title, info.accepts_questions, info.shown_question) = (title, accepts_questions, shown_question);
+        info.start_time = start_time_ms.map(|time_ms| UnixTime((time_ms / 1000.0) as u64));
+        self.node.set_info(info).map_err(|error| error.to_string())
+    }
+
+    /// Shows `text` from the newest frame on. Throws the reason if it is refused.
+    #[wasm_bindgen(js_name = sendCaption)]
+    pub fn send_caption(&mut self, text: String, duration_ms: u32) -> Result<(), String> {
+        let caption = Caption::new(text, Duration::from_millis(duration_ms.into()));
+        self.node.send_caption(self.driver.get_now(), caption).map_err(|error| error.to_string())
+    }
+
+    /// Returns the oldest unread questions, at most `max_count`.
+    #[wasm_bindgen(js_name = takeQuestions)]
+    pub fn take_questions(&mut self, max_count: usize) -> Result<JsValue, JsValue> {
+        let questions = std::iter::from_fn(|| self.node.take_question()).take(max_count);
+        let reports = questions.map(|question| QuestionReport { asker: question.asker.0, text: question.text });
+        Ok(serde_wasm_bindgen::to_value(&Vec::from_iter(reports))?)
+    }
+
+    /// Refuses or accepts the questions of `asker`.
+    #[wasm_bindgen(js_name = setMuted)]
+    pub fn set_muted(&mut self, asker: &[u8], is_muted: bool) {
+        if let Ok(asker) = asker.try_into() {
+            self.node.set_muted(SubscriberId(asker), is_muted);
+        }
+    }
+
     /// Returns how long the link needs for the frames that it has not sent.
     #[wasm_bindgen(js_name = getBacklogMs)]
     pub fn get_backlog_ms(&mut self) -> f64 {
@@ -116,12 +158,11 @@ impl Publisher {
     #[wasm_bindgen(js_name = getStatus)]
     pub fn get_status(&mut self) -> Result<JsValue, JsValue> {
         let status = self.node.get_status(self.driver.get_now());
-        let input = status.input;
         Ok(serde_wasm_bindgen::to_value(&StatusReport {
             uplink: status.uplink.map(Into::into),
-            byte_count: input.byte_count as f64,
-            delivered_frame_count: input.delivered_frame_count as f64,
-            lost_frame_count: (input.undelivered_frame_count + input.dropped_rendition_frame_count) as f64,
+            byte_count: status.input.byte_count as f64,
+            audience: status.audience_summary.map(Into::into),
+            queued_question_count: status.queued_question_count as f64,
             needs_distributors: status.needs_distributors(),
         })?)
     }
