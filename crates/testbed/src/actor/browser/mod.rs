@@ -53,7 +53,9 @@ impl<N: Node> Browser<N> {
         while let Some(action) = self.router.poll_action() {
             match action {
                 TunnelAction::Open { tunnel, gateway, .. } => {
-                    let address = gateway.url.trim_start_matches("https://").trim_end_matches('/').parse();
+                    // A WebSocket never opens.
+                    let Some(authority) = gateway.url.strip_prefix("https://") else { continue };
+                    let address = authority.trim_end_matches('/').parse();
                     self.connector.open_tunnel(now, tunnel, address.expect("the deployment's URLs hold addresses"));
                 }
                 TunnelAction::Send { tunnel, message } => {
