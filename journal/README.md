@@ -90,6 +90,7 @@ of its time, and its figures are not updated. The [docs](../README.md#documentat
 | [browser](browser.md) | The gateway, the web player and the TCP fallback |
 | [browser-carrier](browser-carrier.md) | Sans-I/O sessions, the emulated browser, and handshakes under loss |
 | [quic-sender](quic-sender.md) | A dedicated sender of 1-RTT packets, against quinn-proto |
+| [browser-capacity](browser-capacity.md) | Faster sealing, shedding acknowledgements, and floods of handshakes |
 | [gateway-speed](gateway-speed.md) | The gateway's cost, and its own event loop for WebTransport |
 | [call-renditions](call-renditions.md) | How a call finds its way back to a higher rendition |
 | [udp-input](udp-input.md) | Bursts of UDP input |

@@ -62,7 +62,9 @@ The [dedicated sender](quic-sender.md) then removed the cause, and the padding w
 
 WebKit leaves HTTP/3 to Apple's closed Network framework, so its source does not decide the question. The server sends the
 settings of drafts 2 and 7. Some projects report that Safari needs `0x14e9cd29` of draft 13. Others, with traces from devices, found that draft 7's
-`0xc671706a` suffices, and that later settings beside it make Safari cancel. So the settings stay. No Safari was tested.
+`0xc671706a` suffices, and that later settings beside it make Safari cancel. So the settings stay. They are those of `wtransport` 0.7, with which a contributor to `hyperium/h3` (issue 347) ran Safari 26.6.2. We tested no Safari.
+
+WebKit's `NetworkTransportSessionCocoa.mm` names no setting, and only passes options to that framework. Its tests write datagrams through `createWritable`, which the player uses where it exists.
 
 WebKitGTK 2.50 has no WebTransport, so it cannot settle that. It played over WebSocket, also through the death of its relay, and
 showed another fault: once the sound was on, the picture stopped. I first blamed the missing audio device. But `getOutputTimestamp`
@@ -78,7 +80,7 @@ queue, and start at a rate that falls from 1,500 to 50 a second as the worker's 
 have a rate limit before any key is derived, with a share for each address once half its burst is used.
 
 Under 50,000 such packets and random datagrams a second from one address, 1,200 lossy viewers got every steady frame in three runs. But the slowest
-join took 3.2 and 3.4 s in two. I did not trace it. Forged packets that pass the limit wait in the same queue as unproven real clients.
+join took 3.2 and 3.4 s in two. Forged packets that passed the limit [waited in front of real clients](browser-capacity.md#a-flood-of-handshakes).
 
 ## Capacity
 

@@ -29,12 +29,31 @@ Measured: the failover takes 0.11 s. After network outages of 8, 15 and 40 s tha
 after the first fix, and under 3 s in all seven attempts of a later CI run. After 30, 40 and 60 s it takes 9.5, 25 and 24 s (one run each),
 so the script now uses 60 s, with the same limits.
 
-Outages of 15 to 75 s that include the site took 0.5 to 6.9 s on a loaded machine. Traces of the handshakes show two causes, both open:
+Outages of 15 to 75 s that include the site took 0.5 to 6.9 s on a loaded machine. Traces of the handshakes showed two causes:
 
 - With many relays, an outage costs 7 penalties, so each handshake takes about 0.7 s. They run one at a time, oldest request first. In one
   trace the third session was the first that the viewer used. Serving the newest first would also reverse the order of a join; it has no valid measurement.
 - If the site's packets were dropped and not refused, its first answer came up to 4.3 s after the network's return, with 4 relays too.
   Presumably the probes wait for TCP connections that are in backoff.
 
-Penalties add up, so `browser-resume-in-large-cluster` has five outages. With 12 or 24 relays, 3 or 4 of them missed 3 s in each of five runs, and
+Penalties add up, so a second script had five outages. With 12 or 24 relays, 3 or 4 of them missed 3 s in each of five runs, and
 the worst took 4.2 to 15 s. With 4 relays the five took 1.0, 1.7, 2.0, 3.0 and 3.1 s.
+
+## Outages of the page's own network
+
+The fifth and sixth untried host now need a sign of a network: an answer of the site, or a message that arrived after the request. The one handshake that a page
+started in the first second of each later outage needs that too. Five outages then cost 4 penalties instead of 9. With 24 relays, Chromium resumed after
+0.4 to 1.5 s, against 1.7 to 4.6 s before (five outages each). With silently dropped packets and 4 relays it took 0.6 to 1.8 s (three outages of 20 s).
+
+Cost: if the site is unreachable too, a failover passes only four dead hosts at once.
+
+## What is the browser's
+
+`player/tests/measure-throttle.js` uses none of the player's code. In Chromium 156, a handshake with a working gateway on loopback took:
+
+| Failures before it | 1 | 4 | 6 | 7 | 8 | 9 | 10 | 11 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| ms | 24 | 134 | 247 | 412 | 934 | 2,629 | 3,817 | 6,657 |
+
+That matches `web_transport_throttle_context.cc` in Chromium's source. A page learns that a gateway without a trusted WebSocket is back only from a handshake. To learn it within 3 s,
+it must fail one every 3 s, and after the ninth the browser's delay alone exceeds the bound. So no pacing covers an outage of the gateways that lasts 30 s.

@@ -21,9 +21,9 @@ in front of unauthenticated packets, and add retries, version negotiation and lo
 
 ## The handoff
 
-quinn-proto does not export a connection's state. `handoff.rs` wraps its `crypto` traits, and so sees each key, each packet
+quinn-proto does not export a connection's state. `handoff.rs` wraps its `crypto` traits, and so sees each key generation, each packet
 number, and the client's spare connection IDs. Two senders with one key would repeat nonces, so the handoff consumes the
-`Connection` and succeeds only as the sole owner of every key. This use is unsupported, so the version is pinned.
+`Connection` and succeeds only if none of that one's keys remains. This use is unsupported, so the version is pinned.
 
 The library does not tell which reliable frames are acknowledged. Waiting for that was the first plan. Instead the new sender
 repeats the three that matter (`HANDSHAKE_DONE`, the settings and the response) until one copy is acknowledged.
@@ -34,7 +34,7 @@ The tests are in `crates/carrier/src/tests/open_sessions.rs`, against quinn-prot
 
 | Duty | How |
 | --- | --- |
-| Acknowledgements | Within 20 ms, and at once after 1,200 bytes or a gap. One joins a batch as its last, short segment |
+| Acknowledgements | Within 20 ms, and at once after 1,200 bytes or a gap. One joins a batch. A busy worker [sheds them](browser-capacity.md#shedding-acknowledgements) |
 | Duplicates and reordering | A window of 128 packets |
 | Packet numbers | 2 bytes, or 4 when 32,768 are unacknowledged |
 | Key updates | Follows the client's. Starts one after 1,000 packets, so that every real session tests it, and then at half the limit of 2²³. Closes if the client prevents that |
@@ -62,4 +62,4 @@ enforced, but no test reaches it. The fuzz target `quic_frames` ran 241,707 inpu
 
 A profile of a lossy audience, in a build without link-time optimization: sending in the kernel 21%, sealing QUIC packets 19%,
 receiving in the kernel 9%, copies 6%, the rest of QUIC 9%, and the link cipher 4%. Most of the sealing is the fixed cost of two
-library calls for each packet, not AES. The next gain would be a library call that seals a whole batch, which rustls lacks.
+library calls for each packet, not AES. [browser-capacity.md](browser-capacity.md) continues from there.
