@@ -28,6 +28,7 @@ pub struct AudienceSummary {
 
 impl AudienceSummary {
     /// Adds a viewer that gets `rendition`, or with `None` a stalled one.
+    #[doc(hidden)]
     pub fn add_viewer(&mut self, rendition: Option<u8>) {
         self.viewer_count += 1;
         *rendition.map_or(&mut self.stalled_count, |number| &mut self.rendition_counts[usize::from(number)]) += 1;

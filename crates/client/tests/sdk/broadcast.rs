@@ -1,8 +1,8 @@
 use std::time::Duration;
 
 use blindrelay_client::{
-    Error, NetworkOptions, Publisher, PublisherConfig, PublisherEnd, PublisherEvent, PublisherState, SealError, Viewer,
-    ViewerEnd, ViewerEvent, ViewerState,
+    Error, Frame, NetworkOptions, Publisher, PublisherConfig, PublisherEnd, PublisherEvent, PublisherState, SealError,
+    Track, UplinkHealth, Viewer, ViewerEnd, ViewerEvent, ViewerState,
 };
 use blindrelay_proto::Role;
 
@@ -241,5 +241,26 @@ async fn close_reports_the_video_that_a_relay_is_still_omitting() {
             async |frame| publisher.send_frame(blindrelay_client::Frame { is_keyframe: false, ..frame }).await;
         run_while_sending(send_frame, FRAME_INTERVAL, body).await;
         assert_eq!(counters.len() as u64 + missing_count, counters.last().unwrap() - counters[0] + 1);
+    }
+}
+
+#[tokio::test]
+async fn uplink_without_room_for_the_video_is_poor() {
+    let cluster = Cluster::start();
+    let mut options = get_loopback_options();
+    options.link.bandwidth_kbps = 300.0;
+    let publisher = start_publisher_with(&cluster, &options).await;
+    for index in 0_u32.. {
+        for (track, length) in [(Track::Audio, 80), (Track::Video, 10_000)] {
+            let frame = Frame { track, is_keyframe: index.is_multiple_of(50), payload: vec![0; length].into() };
+            // A frame is refused while it is late or the publisher pauses.
+            let _ = publisher.send_live_frame(frame, std::time::Instant::now()).await;
+        }
+        let status = publisher.get_status().await.unwrap();
+        if status.uplink.is_some_and(|uplink| uplink.health == UplinkHealth::Poor) {
+            break;
+        }
+        assert!(index < 4500, "{status:?}");
+        tokio::time::sleep(FRAME_INTERVAL * 2).await;
     }
 }

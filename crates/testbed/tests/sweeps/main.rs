@@ -6,6 +6,7 @@ mod distributors;
 mod failover;
 mod load;
 mod narrow_links;
+mod questions;
 mod renditions;
 mod scenarios;
 

@@ -22,7 +22,8 @@ fn wait_for_question_state(viewer: &Process, state: &str) {
 
 #[test]
 fn editor_receives_shows_and_mutes_through_a_distributor() {
-    let mut cluster = Cluster::start(2, 1);
+    let mut cluster = Cluster::create(2, 1);
+    cluster.start_nodes("--threads 2");
     cluster.add_distributor();
     ["commands", "captions"].iter().for_each(|name| create_pipe(&cluster, name));
     let flags = "--title Budget --start-time 2100-01-01T18:00:00Z --moderation-input commands --captions captions";

@@ -33,7 +33,12 @@ fn waiting_viewer_gets_the_title_and_no_frame() {
         assert_eq!(infos, [network.publisher.info().clone()]);
         assert_eq!((&*infos[0].title, infos[0].start_time), ("Budget briefing", Some(UnixTime(900))));
         assert_eq!(list_states(viewer), [ViewerState::Connecting, ViewerState::Paused]);
-        assert!(!viewer.events.iter().any(|it| matches!(it, ViewerEvent::Frame(_) | ViewerEvent::Gap { .. })));
+        assert!(
+            !viewer
+                .events
+                .iter()
+                .any(|it| matches!(it, ViewerEvent::Frame(_) | ViewerEvent::Gap { .. } | ViewerEvent::Failover { .. }))
+        );
         assert_eq!(network.publisher.get_input_stats(), Default::default());
     }
 }
