@@ -15,6 +15,8 @@ import { QuestionView } from "./viewer/question-view.js";
 import { getText, translatePage } from "./viewer/texts.js";
 
 const PAGE_UPDATE_INTERVAL_MS = 250;
+/** An older start time is not shown, because the broadcast has probably only paused. */
+const MAX_START_DELAY_MS = 15 * 60_000;
 /** @type {Record<string, string>} */
 const CARRIER_TEXTS = { webtransport: "WebTransport (UDP)", websocket: "WebSocket (TCP)" };
 
@@ -91,6 +93,9 @@ async function checkClock() {
 
 /** @param {number} startTime */
 function describeStartTime(startTime) {
+  if (Date.now() > startTime + MAX_START_DELAY_MS) {
+    return "";
+  }
   const isToday = new Date(startTime).toDateString() === new Date().toDateString();
   const date = isToday ? {} : /** @type {const} */ ({ weekday: "long", day: "numeric", month: "long" });
   const format = /** @type {const} */ ({ ...date, hour: "numeric", minute: "2-digit", timeZoneName: "short" });
@@ -120,7 +125,7 @@ function updatePage() {
   setText("heading", (name === "waiting" && info.title) || getText(name) || name);
   const sentences = [
     name === "unsupported-video" && getText("video-format", { format: videoFormat }),
-    name === "waiting" && info.startTime && describeStartTime(info.startTime),
+    name === "waiting" && describeStartTime(info.startTime ?? 0),
     getText(`${name}.detail`),
   ];
   setText("explanation", sentences.filter(Boolean).join(" "));

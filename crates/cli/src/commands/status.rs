@@ -269,7 +269,11 @@ fn get_channel_state(relays: &[RelayStatus], publishers: &[PublisherStatus], has
         let view_age = publisher.view_age?;
         Some(if has_majority { view_age < VIEW_LEASE } else { view_age + publisher.silence < VIEW_LEASE / 2 })
     });
-    if has_frames {
+    // A title is repeated in frames of its own, which relays cannot tell from the input's.
+    let has_input = publisher
+        .filter(|publisher| publisher.view_age.is_some())
+        .is_none_or(|publisher| publisher.input_idle.is_some_and(|duration| duration < MAX_ACTIVITY_AGE));
+    if has_frames && has_input {
         match has_current_view {
             Some(false) => ChannelState::Paused,
             None if !has_majority => ChannelState::Unknown,
@@ -378,7 +382,8 @@ fn recent_frames_make_a_channel_live_only_while_its_publisher_can_seal_more() {
         (None, false, ChannelState::Unknown),
     ] {
         let view_age = view_age_ms.map(Duration::from_millis);
-        let publisher = view_age.map(|_| PublisherStatus { silence: Duration::ZERO, view_age, input_idle: None });
+        let publisher =
+            view_age.map(|_| PublisherStatus { silence: Duration::ZERO, view_age, input_idle: Some(Duration::ZERO) });
         let state = get_channel_state(&relays, publisher.as_slice(), has_majority);
         assert_eq!(state, expected, "view_age = {view_age:?}, has_majority = {has_majority}");
     }

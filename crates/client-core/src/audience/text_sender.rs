@@ -16,8 +16,6 @@ const CHANGE_DURATION: Duration = Duration::from_secs(3);
 const CARRIER_DELAY: Duration = Duration::from_millis(500);
 /// Without any frame for this long, viewers consider the input idle.
 const IDLE_DELAY: Duration = Duration::from_secs(1);
-/// After this long, nothing is repeated. Monitoring must see that the frames have stopped.
-const INPUT_TIMEOUT: Duration = Duration::from_secs(10);
 /// The longest time before its start for which a caption is repeated.
 const MAX_CAPTION_LEAD: Duration = Duration::from_secs(10);
 const MAX_CAPTION_DURATION: Duration = Duration::from_secs(3600);
@@ -92,11 +90,10 @@ impl TextSender {
     /// Returns the encoded extensions that are due, which are usually none.
     pub fn poll_extensions(&mut self, now: Instant) -> Vec<u8> {
         let mut extensions = Extensions::default();
-        let has_input = self.last_frame.is_none_or(|(time, _)| now < time + INPUT_TIMEOUT);
-        let repeats_info = now < self.change_expiry || (has_input && self.info != BroadcastInfo::default());
+        let repeats_info = now < self.change_expiry || self.info != BroadcastInfo::default();
         if now >= self.next_repeat {
             self.next_repeat = now + REPEAT_INTERVAL;
-            self.sent_captions.retain(|it| now < it.expiry && has_input);
+            self.sent_captions.retain(|it| now < it.expiry);
             extensions.captions.extend(self.sent_captions.iter().map(|it| (it.id, it.caption.clone())));
             extensions.info = repeats_info.then(|| self.info.clone());
         }

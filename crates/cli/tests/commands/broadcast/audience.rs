@@ -104,3 +104,14 @@ fn unusable_flags_fail_before_any_traffic() {
         cluster.assert_failure(&format!("publish {flags}"), 2, cause);
     }
 }
+
+#[test]
+fn channel_with_only_a_title_is_idle() {
+    let cluster = Cluster::start(1, 1);
+    let _publisher = cluster.start_publisher("--input - --title Budget");
+    cluster.start_viewer("ada", "").wait_for_stderr("\"title\":\"Budget\"");
+    cluster.wait_for_status(|status| {
+        assert_ne!(status["channel"]["state"], "live");
+        status["channel"]["state"] == "idle"
+    });
+}
