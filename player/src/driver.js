@@ -2,7 +2,7 @@
 // background tab, and a busy page cannot delay them.
 
 /** @import { TunnelEvent } from "./messages.js" */
-/** @import { Tunnel } from "./tunnels.js" */
+/** @import { Tunnel, TunnelListener } from "./tunnels.js" */
 
 import { connector, openTunnel } from "./tunnels.js";
 
@@ -22,6 +22,7 @@ export const HAS_WEB_TRANSPORT = typeof WebTransport === "function";
  * @property {(tunnel: number, message: Uint8Array) => void} handleMessage
  * @property {() => number | undefined} advance
  * @property {() => any} pollEvent
+ * @property {(url: string) => boolean} [isUplink] Whether a tunnel to `url` may carry a broadcast.
  * @property {() => void} free
  */
 
@@ -104,7 +105,8 @@ export class Driver {
     }
     // A closed tunnel may still report, after a later client has reused `id`.
     const isCurrent = () => this.#tunnels.get(id) === tunnel;
-    const tunnel = openTunnel(event.url, event.certificateHashes, {
+    /** @type {TunnelListener} */
+    const listener = {
       handleOpened: () => {
         if (isCurrent()) {
           client.handleOpened(id);
@@ -123,7 +125,8 @@ export class Driver {
           client.handleClosed(id);
         }
       },
-    });
+    };
+    const tunnel = openTunnel(event.url, event.certificateHashes, listener, client.isUplink?.(event.url));
     this.#tunnels.set(id, tunnel);
   }
 

@@ -12,10 +12,13 @@ const MAX_INCOMING_DATAGRAM_COUNT = 1024;
 const MAX_OUTGOING_DATAGRAM_COUNT = 64;
 /** A browser throttles its uplink under loss. Its queue would then only delay what the link has already repeated. */
 const MAX_OUTGOING_AGE_MS = 100;
-const MAX_SESSION_COUNT = 4;
+/** A gateway that is nearly full still allows an address this many. */
+const MAX_SESSION_COUNT = 8;
 /** A tunnel gets its further sessions once it sends this many bytes in each of two periods, 96 kbit/s, which no viewer does. */
 const MIN_STRIPED_LENGTH = 6000;
 const STRIPING_PERIOD_MS = 500;
+/** No datagram of a link's handshake, whose answer must come on the main session, is as short as this. */
+const MAX_KEEPALIVE_LENGTH = 100;
 /** It closes them after this long at a lower rate. */
 const STRIPING_TIMEOUT_MS = 20_000;
 
@@ -32,12 +35,13 @@ export const connector = new Connector(probeSite);
  * @param {string} url
  * @param {Bytes[]} certificateHashes
  * @param {TunnelListener} listener
+ * @param {boolean} [isUplink] Whether the tunnel may have to send at a high rate from one moment to the next.
  * @returns {Tunnel}
  */
-export function openTunnel(url, certificateHashes, listener) {
+export function openTunnel(url, certificateHashes, listener, isUplink = false) {
   try {
     return url.startsWith("https:")
-      ? openStripedTunnel(url, certificateHashes, listener)
+      ? openStripedTunnel(url, certificateHashes, listener, isUplink)
       : openWebSocket(url, listener);
   } catch {
     // The constructor throws for a URL that the page may not use, such as ws: from https:.
@@ -49,32 +53,42 @@ export function openTunnel(url, certificateHashes, listener) {
 /**
  * A browser limits each WebTransport session by its loss, to 600 kbit/s in Chromium and 180 in Firefox at 15%. So a
  * tunnel that sends much spreads its datagrams over several sessions. The link's own congestion control still covers their sum.
+ * An uplink has them from its start, since the link would take a first second on one session for a bottleneck.
  * @type {typeof openTunnel}
  */
-function openStripedTunnel(url, certificateHashes, listener) {
-  const main = openWebTransport(url, certificateHashes, listener);
-  /** @type {Session[]} */
-  const extraSessions = [];
+function openStripedTunnel(url, certificateHashes, listener, isUplink) {
+  const handleOpened = () => (isUplink && addSessions(), listener.handleOpened());
+  const main = openWebTransport(url, certificateHashes, { ...listener, handleOpened }, false);
+  /** @type {Set<Session>} */
+  const extraSessions = new Set();
   /** @type {Session[]} */
   let openSessions = [main];
   let [periodLength, periodEnd, busyPeriodCount, lastBusyTime] = [0, 0, 0, -Infinity];
   const closeExtraSessions = () => {
-    extraSessions.splice(0).forEach((session) => session.close());
+    extraSessions.forEach((session) => session.close());
+    extraSessions.clear();
     openSessions = [main];
   };
   const addSession = () => {
-    const session = openWebTransport(url, certificateHashes, {
+    const extraListener = {
       handleOpened() {
         openSessions.push(session);
         openSessions.forEach((other) => other.shortenQueue());
       },
       // The relay asks whether the link has moved to this session. Without an answer, it keeps sending on the main one.
       handleMessage() {},
-      // It is not replaced, since failed handshakes delay later ones.
-      handleClosed: () => void (openSessions = openSessions.filter((other) => other !== session)),
-    });
-    extraSessions.push(session);
+      handleClosed() {
+        // One that never opened is not replaced, since failed handshakes delay later ones.
+        if (openSessions.includes(session)) {
+          extraSessions.delete(session);
+          openSessions = openSessions.filter((other) => other !== session);
+        }
+      },
+    };
+    const session = openWebTransport(url, certificateHashes, extraListener, true);
+    extraSessions.add(session);
   };
+  const addSessions = () => Array.from({ length: MAX_SESSION_COUNT - 1 - extraSessions.size }, addSession);
   return {
     send(message) {
       const now = performance.now();
@@ -84,11 +98,14 @@ function openStripedTunnel(url, certificateHashes, listener) {
         busyPeriodCount = periodLength >= MIN_STRIPED_LENGTH ? busyPeriodCount + 1 : 0;
         if (busyPeriodCount >= 2) {
           lastBusyTime = now;
-          Array.from({ length: MAX_SESSION_COUNT - 1 - extraSessions.length }, addSession);
-        } else if (now >= lastBusyTime + STRIPING_TIMEOUT_MS) {
+          addSessions();
+        } else if (!isUplink && now >= lastBusyTime + STRIPING_TIMEOUT_MS) {
           closeExtraSessions();
         }
         [periodLength, periodEnd] = [0, now + STRIPING_PERIOD_MS];
+      }
+      if (busyPeriodCount === 0 && periodLength < MIN_STRIPED_LENGTH && message.length > MAX_KEEPALIVE_LENGTH) {
+        return main.send(message);
       }
       // Sessions take turns, except that one which the browser holds back is passed over.
       const session = openSessions.reduce((best, other) =>
@@ -104,8 +121,14 @@ function openStripedTunnel(url, certificateHashes, listener) {
   };
 }
 
-/** @type {(...args: Parameters<typeof openTunnel>) => Session} */
-function openWebTransport(url, certificateHashes, listener) {
+/**
+ * @param {string} url
+ * @param {Bytes[]} certificateHashes
+ * @param {TunnelListener} listener
+ * @param {boolean} isExtra Such a session may end by its idle timeout, which says nothing about the gateway.
+ * @returns {Session}
+ */
+function openWebTransport(url, certificateHashes, listener, isExtra) {
   /** @type {WebTransport | undefined} */
   let transport;
   /** @type {WritableStreamDefaultWriter | undefined} */
@@ -114,7 +137,7 @@ function openWebTransport(url, certificateHashes, listener) {
   let pendingCount = 0;
   let isClosed = false;
   const handleSessionEnd = () => {
-    if (!isClosed) {
+    if (!isClosed && !isExtra) {
       connector.recordLostSession(url);
     }
     listener.handleClosed();

@@ -6,7 +6,7 @@ import { setImmediate } from "node:timers/promises";
 
 import { connector, openTunnel } from "../src/tunnels.js";
 
-test("only a busy tunnel has further sessions, and it passes over one that is held back", async (context) => {
+test("only a busy tunnel or an uplink has further sessions, and it passes over one that is held back", async (context) => {
   let now = 0;
   context.mock.method(performance, "now", () => now);
   /** @type {FakeTransport[]} */
@@ -31,11 +31,12 @@ test("only a busy tunnel has further sessions, and it passes over one that is he
   Object.assign(globalThis, { WebTransport: FakeTransport });
   /** @type {number[]} */
   const received = [];
-  const tunnel = openTunnel("https://relay.example.net/", [], {
+  const listener = {
     handleOpened() {},
-    handleMessage: (message) => void received.push(...message),
+    handleMessage: (/** @type {Uint8Array} */ message) => void received.push(...message),
     handleClosed: () => assert.fail("the tunnel has closed"),
-  });
+  };
+  let tunnel = openTunnel("https://relay.example.net/", [], listener);
   /**
    * Sends a datagram of `length` bytes every 10 ms, and returns how many each session got.
    * @param {number} length
@@ -53,15 +54,23 @@ test("only a busy tunnel has further sessions, and it passes over one that is he
 
   assert.deepEqual(await sendDatagrams(80, 5000), [500]);
   await sendDatagrams(1000, 2000);
-  assert.deepEqual(await sendDatagrams(1000, 1000), [25, 25, 25, 25]);
+  assert.deepEqual(await sendDatagrams(1000, 800), Array(8).fill(10));
   Object.assign(sessions[0] ?? {}, { isHeldBack: true });
-  assert.deepEqual(await sendDatagrams(1000, 1000), [1, 33, 33, 33]);
+  assert.deepEqual(await sendDatagrams(1000, 710), [1, ...Array(7).fill(10)]);
   // An answer to the relay's challenge on a further session would move the link there.
   assert.deepEqual(received, [0]);
   await sendDatagrams(80, 22_000);
   assert.deepEqual(
     sessions.map(({ isClosed }) => isClosed),
-    [false, true, true, true],
+    [false, ...Array(7).fill(true)],
   );
+  tunnel.close();
+
+  // An uplink has its sessions at once. Short datagrams keep them open, and what may be a handshake takes the main one.
+  sessions.length = 0;
+  tunnel = openTunnel("https://relay.example.net/", [], listener, true);
+  await sendDatagrams(40, 500);
+  assert.deepEqual(await sendDatagrams(40, 800), Array(8).fill(10));
+  assert.deepEqual(await sendDatagrams(101, 400), [40, ...Array(7).fill(0)]);
   tunnel.close();
 });

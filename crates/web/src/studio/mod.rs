@@ -69,6 +69,13 @@ impl Publisher {
         }
     }
 
+    /// Returns whether `url` is the gateway of a relay, and not that of a roster node or a key distributor.
+    #[wasm_bindgen(js_name = isUplink)]
+    pub fn is_uplink(&self, url: &str) -> bool {
+        let relays = self.node.trust().manifest().map_or(&[][..], |manifest| &manifest.relays);
+        relays.iter().flat_map(Reachable::list_gateways).any(|gateway| gateway.url == url)
+    }
+
     /// Replaces the channel's running publisher.
     #[wasm_bindgen(js_name = takeOver)]
     pub fn take_over(&mut self) {
