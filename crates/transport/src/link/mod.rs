@@ -113,8 +113,7 @@ pub(crate) struct Link {
     share_credits: [f32; Flow::ALL.len()],
     acknowledged_bulk_length: u64,
     receivers: [FlowReceiver; Flow::ALL.len()],
-    /// The address that is being validated, and the challenge that was sent to it.
-    pending_address: Option<(SocketAddr, [u8; 8])>,
+    pending_address: Option<receive::PendingAddress>,
     pub channel_binding: [u8; 32],
     pub features: Features,
     pub peer_load: u32,

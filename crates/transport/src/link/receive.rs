@@ -43,6 +43,19 @@ pub(crate) enum Delivery {
     PeerClosed,
 }
 
+/// A page spreads its packets over several sessions and reads only one, so it would count a challenge to each as a lost
+/// packet. After this many unvalidated addresses, only one with this many packets in a row is challenged.
+const MIN_STRIPING_COUNT: u8 = 4;
+
+/// The address that is being validated.
+pub(super) struct PendingAddress {
+    address: SocketAddr,
+    challenge: [u8; 8],
+    /// The addresses that were pending before it since the last validation.
+    change_count: u8,
+    packet_count: u8,
+}
+
 impl Link {
     pub fn handle_datagram(
         &mut self,
@@ -208,11 +221,20 @@ impl Link {
         signal: Option<Signal>,
         entropy: &mut Entropy,
     ) -> Result<(), DropReason> {
-        let challenge = match self.pending_address {
-            Some((address, challenge)) if address == source => challenge,
-            _ if is_newest => self.pending_address.insert((source, entropy.generate_array())).1,
+        let pending = match &mut self.pending_address {
+            Some(pending) if pending.address == source => pending,
+            previous if is_newest => {
+                let change_count = previous.as_ref().map_or(0, |previous| previous.change_count.saturating_add(1));
+                let challenge = entropy.generate_array();
+                previous.insert(PendingAddress { address: source, challenge, change_count, packet_count: 0 })
+            }
             _ => return Ok(()),
         };
+        pending.packet_count = pending.packet_count.saturating_add(1);
+        let challenge = pending.challenge;
+        if pending.change_count >= MIN_STRIPING_COUNT && pending.packet_count < MIN_STRIPING_COUNT {
+            return Ok(());
+        }
         if signal == Some(Signal::PathResponse(challenge)) {
             self.address = source;
             self.pending_address = None;

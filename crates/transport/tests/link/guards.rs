@@ -26,6 +26,29 @@ fn datagram_replayed_from_another_address_does_not_redirect_traffic() {
 }
 
 #[test]
+fn client_that_sends_from_several_addresses_sees_no_loss_and_can_still_move() {
+    let mut pair = Pair::connect(create_profile(0.0, 20.0), 1);
+    for index in 0..400 {
+        let mut outbox = Outbox::default();
+        pair.client.node_mut().send_datagram(pair.client_link, b"striped");
+        pair.client.node_mut().advance(pair.now, &mut outbox);
+        for datagram in outbox.iter().flat_map(|transmit| transmit.datagrams()) {
+            pair.server.handle_datagram(pair.now, create_address(10 + index % 7), &mut datagram.to_vec());
+        }
+        pair.server.send_datagram(pair.server_link, b"reply");
+        pair.run_for(5);
+    }
+    let received = pair.client.node_mut().get_status(pair.client_link).unwrap().received;
+    assert!(received.arrived >= 300 && received.expected - received.arrived <= 4, "{received:?}");
+
+    pair.client_address = create_address(3);
+    pair.server.send_message(pair.server_link, Flow::Control, vec![1; 5000].into());
+    pair.client.node_mut().send_message(pair.client_link, Flow::Control, vec![1; 5000].into());
+    pair.run_for(100);
+    assert_eq!(pair.server.get_status(pair.server_link).unwrap().address, create_address(3));
+}
+
+#[test]
 fn truncated_and_altered_datagrams_are_dropped_and_counted() {
     let mut pair = Pair::connect(create_profile(0.0, 20.0), 2);
     let datagram = pair.client_datagrams.last().unwrap().clone();
