@@ -56,6 +56,7 @@ export class CredentialGate {
     };
     getElement("forget", HTMLElement).onclick = async () => {
       if (confirm(page.removalQuestion)) {
+        localStorage.clear();
         this.showState(await deleteRecord().then(() => "set-up", String));
       }
     };
