@@ -33,7 +33,7 @@ export const STATE_TEXTS = {
   refused: ["This link is no longer valid", ASK_FOR_LINK],
   left: ["You left the broadcast", "Reload the page to watch again."],
   "no-ticket": ["Open your personal link", "Or paste the link or ticket that you were sent."],
-  "damaged-ticket": ["This link is incomplete or damaged", "Paste the whole link. Its last letters are “end”."],
+  "damaged-ticket": ["This link is incomplete or damaged", "Paste the whole link."],
   invite: [
     "This is an invite to a call",
     "Open it with the program “blindrelay call dial”, or paste a link to a broadcast.",
@@ -43,6 +43,10 @@ export const STATE_TEXTS = {
     "It is another kind of blindrelay record. Paste the link or ticket that you were sent.",
   ],
   "foreign-ticket": ["This link is from another organization", "This site plays only its own broadcasts."],
+  "unknown-issuer": [
+    "This site does not know this link",
+    "The link has expired or is from another organization, or this site’s file “manifest” is outdated.",
+  ],
   "needs-key": ["This ticket needs your own key", "Open it with the program “blindrelay watch”."],
   "no-manifest": ["This player is not set up", `The file “manifest” is missing or invalid. ${TELL_OPERATOR}`],
   "no-gateway": ["This broadcast is not available in browsers", `No relay has a gateway. ${TELL_OPERATOR}`],

@@ -12,7 +12,7 @@ use anyhow::{Context as _, Result};
 use blindrelay_client::admin::Admin;
 use blindrelay_client::discovery::{NodeSurvey, survey_nodes};
 use blindrelay_client::store::{
-    CredentialFile, Envelope, FileError, FormatError, ManifestFile, Record, read_text, save_trust,
+    CredentialFile, Envelope, FileError, FormatError, ManifestFile, Record, read_record_text, read_text, save_trust,
 };
 use blindrelay_net::process::is_sighup_ignored;
 use blindrelay_net::{Blocking, get_now};
@@ -387,14 +387,20 @@ pub fn check_absent(path: &Path) -> Result<()> {
 
 /// Reads the ticket or invite at `path`. One that is passed in place of a path is refused, without being repeated.
 pub fn load_access_envelope(path: &Path) -> Result<Envelope> {
-    if !matches!(path.to_string_lossy().parse::<Envelope>(), Err(FormatError::Missing)) {
+    Ok(read_access_text(path)?.parse().map_err(|cause| FileError::format(path, cause))?)
+}
+
+/// Like [`load_access_envelope`], without parsing the text.
+pub fn read_access_text(path: &Path) -> Result<Zeroizing<String>> {
+    // A file's name may start like a link's fragment.
+    if !matches!(format!("path {}", path.display()).parse::<Envelope>(), Err(FormatError::Missing)) {
         let message = "other users can read a secret in an argument; save it in a file, or pass - and paste it";
         return Err(failure!(InvalidInput, "{message}"));
     }
     if path == Path::new("-") && std::io::stdin().is_terminal() {
-        return Ok(prompt_for_text()?.parse().map_err(|cause| FileError::format(path, cause))?);
+        return prompt_for_text();
     }
-    Ok(Envelope::load(path)?)
+    Ok(read_record_text(path)?)
 }
 
 /// Reads a secret from the terminal on standard input. In canonical mode, Linux would truncate lines to 4,095 bytes.

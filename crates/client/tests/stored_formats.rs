@@ -9,10 +9,10 @@ use blindrelay_client::admin::{Register, SubscriberState};
 use blindrelay_client::low_level::proto::codec;
 use blindrelay_client::store::{
     CredentialFile, CredentialList, Envelope, FormatError, InviteList, InviteRevocations, Kind, ManifestFile,
-    OrganizationKey, PrivateKey, Record, StoredChannelSecret, SubscriberList, TicketFile, read_text,
+    OrganizationKey, PrivateKey, Record, ShortTicket, StoredChannelSecret, SubscriberList, TicketFile, read_text,
 };
 use blindrelay_client::{
-    ChannelRoot, Invite, PublicIdentity, Role, Serial, SubscriberId, Trust, UnixTime, ViewerAccess,
+    ChannelRoot, Entropy, Invite, PublicIdentity, Role, Serial, SubscriberId, Trust, UnixTime, ViewerAccess,
 };
 use strum::IntoEnumIterator;
 
@@ -194,4 +194,21 @@ fn restored_invite_list_loads_without_its_revoked_invites() {
     for path in [path, link_path] {
         assert!(!InviteList::load(path).unwrap().entries.contains_key(name));
     }
+}
+
+#[test]
+fn short_link_samples_open() {
+    let trust = load_named_sample::<ManifestFile>(3, "manifest-with-issuer").to_trust(WALL).unwrap();
+    let entry = &load_named_sample::<CredentialList>(4, "credential-list").entries["administrator"];
+    assert_eq!(trust.signed_manifest().unwrap().list_issuers(), [entry.issuer_record.clone().unwrap()]);
+    let link = ShortTicket::parse(&read_text(&get_sample_path(1, "ticket-link")).unwrap()).unwrap();
+    let access = link.expand(&trust, &mut Entropy::from_seed(1)).unwrap().into_access(None).unwrap();
+    let (key, ticket) = (load_sample::<OrganizationKey>(), trust.verify(&access.ticket, WALL).unwrap());
+    assert_eq!(ticket.subscriber, SubscriberId::for_name(&key.name_key, "ada@example.org"));
+    let expected_secret = ChannelRoot::derive(&key.identity).derive_channel_secret(&ticket.channel);
+    assert_eq!(access.channel_secret.unwrap().as_bytes(), expected_secret.as_bytes());
+
+    let invite = Invite::load(get_sample_path(1, "invite-link")).unwrap();
+    let entry = &load_named_sample::<InviteList>(2, "invite-list-of-link").entries["source"];
+    assert_eq!((trust.verify(&invite.pass, WALL).unwrap().invite, &invite.psk), (entry.id, &entry.psk));
 }

@@ -11,7 +11,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router, middleware};
 use blindrelay_client::admin::AdminError;
 use blindrelay_client::names::parse_address;
-use blindrelay_client::store::format_link;
+use blindrelay_client::store::format_ticket_link;
 use blindrelay_net::get_now;
 use blindrelay_proto::Counters;
 use serde::de::DeserializeOwned;
@@ -103,7 +103,7 @@ impl Service {
         };
         let expiry = SystemTime::UNIX_EPOCH + Duration::from_secs(ticket.ticket.get_unverified().expiry.0);
         let expiry = humantime::format_rfc3339_seconds(expiry).to_string();
-        Ok(Json(LinkResponse { link: format_link(&self.player_url, &*ticket), expiry }))
+        Ok(Json(LinkResponse { link: format_ticket_link(&self.player_url, &ticket, self.members.admin().create_shortener().as_ref()), expiry }))
     }
 }
 

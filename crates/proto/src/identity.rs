@@ -69,6 +69,9 @@ pub struct PublicIdentity {
     pub exchange: ExchangeKey,
 }
 
+/// The first half of a seed whose second half is zero. A link holds it in place of the seed.
+pub type ShortSeed = Zeroizing<[u8; 16]>;
+
 /// A secret identity. Clones share one copy of the secrets, which is erased with the last clone.
 ///
 /// It serializes as its 32-byte seed.
@@ -94,6 +97,23 @@ impl Identity {
         let exchange = ExchangeSecret::from_bytes(&derive_secret(&*seed, "blindrelay exchange key"));
         let public = PublicIdentity { signing: VerifyingKey(signing.public_key()), exchange: exchange.public_key() };
         Self(Arc::new(Secrets { seed, signing, exchange, public }))
+    }
+
+    /// Returns the identity whose seed is `short_seed` and zeros.
+    pub fn from_short_seed(short_seed: &ShortSeed) -> Self {
+        let mut seed = Zeroizing::new([0; 32]);
+        seed[..short_seed.len()].copy_from_slice(&**short_seed);
+        Self::from_seed(seed)
+    }
+
+    /// Returns the identity whose short seed is the first half of this one's seed.
+    pub fn shorten_seed(&self) -> Self {
+        Self::from_short_seed(&Zeroizing::new(truncate(&*self.0.seed)))
+    }
+
+    /// Returns the short seed, if the identity has one.
+    pub fn get_short_seed(&self) -> Option<ShortSeed> {
+        self.0.seed.ends_with(&[0; 16]).then(|| Zeroizing::new(truncate(&*self.0.seed)))
     }
 
     /// Returns the public keys.

@@ -27,8 +27,8 @@ pub fn create_invite_in_zone(
 ) -> (Invite, InviteEntry) {
     let line = StreamId::for_line(&reporter.identity.public().signing);
     let identity = Identity::generate(entropy);
-    let entry =
-        InviteEntry { id: InviteId(entropy.generate_array()), psk: Zeroizing::new(entropy.generate_array()), expiry };
+    let (id, psk) = crate::link::derive_invite_keys(&identity);
+    let entry = InviteEntry { id, psk, expiry };
     let invite = Invite {
         organization: *trust.organization(),
         bootstrap: trust.manifest().map(|manifest| Bootstrap::for_invite(manifest, &line, zone)).unwrap_or_default(),

@@ -24,6 +24,7 @@ pub mod id;
 pub mod identity;
 mod invite_entry;
 pub mod key_update;
+pub mod link;
 pub mod manifest;
 pub mod manifest_fetch;
 mod manifest_set;

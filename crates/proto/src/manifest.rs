@@ -7,11 +7,14 @@ use crate::codec::{decode, encode};
 use crate::endpoint::{Contact, HostName, NodeEndpoint, implement_reachable};
 use crate::id::{StreamId, hash_parts, truncate};
 use crate::identity::{Identity, VerifyingKey};
+use crate::link::IssuerRecord;
 use crate::signed::{Extension, Signable, Signed};
 use crate::time::UnixTime;
 
 /// The extension that holds a manifest's [history start](Signed::get_history_start), unless that is the default.
 const HISTORY_START_TAG: u32 = 2;
+/// The extension that holds a manifest's [issuers](Signed::list_issuers), if it has any.
+const ISSUERS_TAG: u32 = 4;
 
 /// A relay in the manifest.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -133,6 +136,11 @@ impl Signed<Manifest> {
         recorded.unwrap_or_else(|| self.get_unverified().get_default_history_start())
     }
 
+    /// Returns the records that short links need.
+    pub fn list_issuers(&self) -> Vec<IssuerRecord> {
+        self.get_extension(ISSUERS_TAG).and_then(|value| decode(value).ok()).unwrap_or_default()
+    }
+
     /// Returns whether this manifest replaces the one that the holder of `id` applies.
     pub fn supersedes(&self, id: ManifestId) -> bool {
         let manifest = self.get_unverified();
@@ -148,9 +156,15 @@ impl Manifest {
 
     /// Signs the manifest so that it supersedes its `predecessors`, and every version below `history_start`.
     pub fn sign_with_history(self, history_start: u64, organization: &Identity) -> Signed<Self> {
+        self.sign_with_issuers(history_start, &[], organization)
+    }
+
+    /// Like [`sign_with_history`](Self::sign_with_history), with the records of those who issue short links.
+    pub fn sign_with_issuers(self, history_start: u64, issuers: &[IssuerRecord], organization: &Identity) -> Signed<Self> {
+        let issuers = (!issuers.is_empty()).then(|| Extension { tag: ISSUERS_TAG, value: encode(issuers) });
         let extension = (history_start != self.get_default_history_start())
             .then(|| Extension { tag: HISTORY_START_TAG, value: encode(&history_start) });
-        Signed::with_extensions(self, Vec::from_iter(extension), organization)
+        Signed::with_extensions(self, extension.into_iter().chain(issuers).collect(), organization)
     }
 
     /// Returns whether `other` lists the key of any of these roster nodes as a roster node.

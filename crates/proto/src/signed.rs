@@ -97,6 +97,16 @@ impl<T: Signable> Signed<T> {
         Self { content: Content { version, body, extensions }, signature }
     }
 
+    /// Returns the signature of a record that has version 2 and no extension.
+    pub(crate) fn get_plain_signature(&self) -> Option<Signature> {
+        (self.content.version == 2 && self.content.extensions.is_empty()).then_some(self.signature)
+    }
+
+    /// The inverse of [`get_plain_signature`](Self::get_plain_signature), without any check.
+    pub(crate) fn with_plain_signature(body: T, signature: Signature) -> Self {
+        Self::from_parts(body, DetachedSignature { version: 2, extensions: Vec::new(), signature })
+    }
+
     /// Returns everything but the body.
     pub fn detach_signature(&self) -> DetachedSignature {
         let Content { version, extensions, .. } = &self.content;

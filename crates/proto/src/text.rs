@@ -10,8 +10,10 @@ use data_encoding::{Encoding, Specification};
 use strum::IntoEnumIterator;
 use zeroize::Zeroizing;
 
-use crate::codec::DecodeError;
+use crate::access::Invite;
+use crate::codec::{DecodeError, encode};
 use crate::id::{hash_parts, truncate};
+use crate::link::ShortTicket;
 
 const PREFIX: &str = "blindrelay-";
 const TERMINATOR: &str = "-end";
@@ -60,7 +62,8 @@ impl Kind {
         match self {
             Self::OrganizationKey | Self::Key | Self::PublicKey | Self::KeylessTicket => 1,
             Self::Invite | Self::InviteList => 2,
-            Self::Credential | Self::Manifest | Self::Ticket | Self::CredentialList | Self::SubscriberList => 3,
+            Self::Credential | Self::Manifest | Self::Ticket | Self::SubscriberList => 3,
+            Self::CredentialList => 4,
         }
     }
 }
@@ -107,6 +110,9 @@ pub enum FormatError {
     /// The record is a sealed list or a ticket without a secret, and the caller gave another key.
     #[error("the record was made for another key or credential")]
     KeyIncorrect,
+    /// The text is a link that only [`ShortTicket`] reads.
+    #[error("the text is a short link, which opens only together with the manifest")]
+    ManifestRequired,
 }
 
 impl From<DecodeError> for FormatError {
@@ -208,8 +214,16 @@ impl FromStr for TextRecord {
             .match_indices(PREFIX)
             .filter_map(|(index, _)| parse_header(&compact[index + PREFIX.len()..]))
             .map(|(kind, version, rest)| Self::parse_body(kind, version, rest));
-        let first = records.next().ok_or(FormatError::Missing)??;
+        let Some(first) = records.next().transpose()? else { return parse_link(text) };
         if records.all(|other| other.as_ref() == Ok(&first)) { Ok(first) } else { Err(FormatError::Multiple) }
+    }
+}
+
+/// Returns the record of a link in the short form, if that is complete in itself.
+fn parse_link(text: &str) -> Result<TextRecord, FormatError> {
+    match Invite::parse_fragment(text) {
+        Err(FormatError::Missing) => ShortTicket::parse(text).and(Err(FormatError::ManifestRequired)),
+        invite => Ok(TextRecord::new(Kind::Invite, Protection::None, encode(&invite?))),
     }
 }
 

@@ -1,7 +1,8 @@
 //! Reads the ticket in a link, and the manifest that the site serves beside the player.
 
+use blindrelay_proto::link::ShortTicket;
 use blindrelay_proto::text::{FormatError, Kind, Protection, TextRecord};
-use blindrelay_proto::{Manifest, Reachable, Signed, TicketFile, Trust, UnixTime, VerifyingKey, ViewerAccess, codec};
+use blindrelay_proto::{Entropy, Manifest, Reachable, Signed, TicketFile, Trust, UnixTime, VerifyingKey, ViewerAccess, codec};
 use zeroize::Zeroizing;
 
 /// Returns the ticket with the relays that have a gateway, and the site's manifest. An error is the name of the state
@@ -10,7 +11,11 @@ use zeroize::Zeroizing;
 /// The manifest names the site's organization, so a stranger's link cannot show a broadcast under the site's origin.
 /// Its relays are tried besides the ticket's, which may all have been replaced.
 pub fn read_access(ticket_text: &str, manifest_text: &str) -> Result<(ViewerAccess, Trust), &'static str> {
-    let mut access = read_ticket(ticket_text).map_err(|error| match error {
+    let ticket = match read_ticket(ticket_text) {
+        Err(FormatError::ManifestRequired) => Ok(expand_link(ticket_text, manifest_text)?),
+        ticket => ticket,
+    };
+    let mut access = ticket.map_err(|error| match error {
         FormatError::Missing => "no-ticket",
         FormatError::Version(version) if !has_altered_version(ticket_text, version) => "incompatible",
         FormatError::Kind { found: Kind::Invite, .. } => "invite",
@@ -37,6 +42,14 @@ pub fn read_access(ticket_text: &str, manifest_text: &str) -> Result<(ViewerAcce
         is_same
     });
     if relays.is_empty() { Err("no-gateway") } else { Ok((access, trust)) }
+}
+
+/// Returns the ticket of the short link in `text`.
+fn expand_link(text: &str, manifest_text: &str) -> Result<ViewerAccess, &'static str> {
+    let ticket = ShortTicket::parse(text).map_err(|_| "damaged-ticket")?;
+    let trust = read_manifest(manifest_text).ok_or("no-manifest")?;
+    let file = ticket.expand(&trust, &mut Entropy::from_system()).ok_or("unknown-issuer")?;
+    file.into_access(None).map_err(|_| "damaged-ticket")
 }
 
 /// Returns whether the checksum of the record in `text`, which states `version`, is that of a supported version.

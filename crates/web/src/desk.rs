@@ -120,7 +120,8 @@ impl Desk {
         let (invite, entry) =
             create_invite_in_zone(&self.signer, &self.trust, None, expiry, &mut Entropy::from_system());
         self.confirmed.insert(name, entry);
-        Ok(TextRecord::new(Kind::Invite, Protection::None, codec::encode(&invite)).encode().to_string())
+        let format_record = || TextRecord::new(Kind::Invite, Protection::None, codec::encode(&invite)).encode();
+        Ok(invite.format_fragment().unwrap_or_else(format_record).trim_start_matches('#').to_owned())
     }
 
     /// Changes the name of a confirmed invite.

@@ -37,7 +37,7 @@ const STATE_TEXTS = {
     "Open the link that you were sent",
     "This page keeps nothing, so after a reload it needs the link again. You can also paste it below.",
   ],
-  "damaged-invite": ["This link is incomplete or damaged", "Paste the whole link below. Its last letters are “end”."],
+  "damaged-invite": ["This link is incomplete or damaged", "Paste the whole link below."],
   "not-an-invite": ["This is not a link to a call", "Paste the link that the reporter sent you below."],
 };
 

@@ -11,6 +11,7 @@ use clap::Args;
 use super::companion::find_companion_list;
 use super::discarded_forks::{filter_discarded_forks, save_discarded_forks};
 use crate::context::{Context, MANIFEST_PATH, ORGANIZATION_KEY_PATH, load_optional};
+use crate::expiry::is_expired;
 use crate::failure::failure;
 
 /// The options that select the organization's key and its list of credentials.
@@ -124,7 +125,12 @@ impl Authority {
             entry.is_revoked = manifest.revoked.binary_search(&entry.credential.identity.signing).is_ok();
         }
 
-        let file = self.key.sign_manifest_with_history(manifest.clone(), history_start);
+        // Links need their issuer's record until they expire, even if the list of credentials is from a backup.
+        let listed_issuers = self.credentials.entries.values().filter_map(|entry| entry.issuer_record.clone());
+        let issuers = known.iter().flat_map(|signed| signed.list_issuers()).chain(listed_issuers);
+        let issuers = Vec::from_iter(BTreeSet::from_iter(issuers.filter(|issuer| !is_expired(issuer.expiry))));
+        let signed = manifest.clone().sign_with_issuers(history_start, &issuers, &self.key.identity);
+        let file = ManifestFile { organization: self.key.public_key(), manifest: signed, forks: Vec::new() };
         let staged_manifest = StagedFile::with_line(&self.manifest_path, &file.to_text())?;
         staged_manifest.share_with_directory_group()?;
         // A copy keeps this mode, and a web server or a node reads it as another user.

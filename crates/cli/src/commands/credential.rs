@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
-use blindrelay_client::store::{CredentialEntry, CredentialFile, CredentialList, OrganizationKey, Record, StagedFile};
+use blindrelay_client::store::{CredentialEntry, CredentialFile, CredentialList, IssuerRecord, OrganizationKey, Record, StagedFile};
 use blindrelay_net::get_now;
 use blindrelay_proto::enrollment::MAX_ENROLLED_RELAY_COUNT;
 use blindrelay_proto::{Entropy, Role};
@@ -115,10 +115,14 @@ fn run_create(context: &Context, options: CreateOptions) -> Result<()> {
     let staged = StagedCredential::new(&key, request, &options.encryption)?;
     let expiry = format_time(staged.entry.credential.expiry);
     let public_key = (role == Role::Distributor).then(|| staged.entry.credential.identity.to_text());
+    let issues_links = staged.entry.issuer_record.is_some();
     staged.commit(&mut Authority::with_key(key, &options.authority)?)?;
     let (role, path) = (get_role_name(role), get_credential_path(&name));
     let mut text = format!("Wrote the {role} credential {path:?}, valid until {expiry}.");
     let mut value = json!({ "name": name, "role": role, "path": path.to_string_lossy(), "expiry": expiry });
+    if issues_links {
+        text += " Its links are short from the next `manifest sign` and `manifest push` on.";
+    }
     if let Some(public_key) = public_key {
         text += &format!(
             "\nAdd this line to the hosts, and sign the manifest:\n\ndistributor ADDRESS:PORT {}",
@@ -186,7 +190,8 @@ impl<'a> StagedCredential<'a> {
         let path = get_credential_path(name);
         check_absent(&path)?;
         let file = key.issue_credential(role, get_now().wall + validity, &mut Entropy::from_system());
-        let entry = CredentialEntry { credential: file.credential().clone(), channel_name, is_revoked: false };
+        let issuer_record = matches!(role, Role::Administrator | Role::Membership(_)).then(|| IssuerRecord::seal(&file.signer.credential));
+        let entry = CredentialEntry { credential: file.credential().clone(), channel_name, is_revoked: false, issuer_record };
         Ok(Self { name, entry, file: StagedFile::with_line(&path, &encryption.encode_secret(&file, &path)?)? })
     }
 
@@ -262,7 +267,7 @@ fn find_credential(context: &Context, authority: &mut Authority, name_or_path: &
     let name = format!("unlisted-{:.16}", credential.identity.signing.to_string());
     entries.insert(
         name.clone(),
-        CredentialEntry { credential: credential.clone(), channel_name: None, is_revoked: false },
+        CredentialEntry { credential: credential.clone(), channel_name: None, is_revoked: false, issuer_record: None },
     );
     Ok(name)
 }

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
-use blindrelay_client::store::format_link;
+use blindrelay_client::store::format_invite_link;
 use blindrelay_client::store::{self, CredentialFile, InviteStatus, Record};
 use blindrelay_proto::{Entropy, Trust, UnixTime};
 use clap::{Args, Subcommand};
@@ -224,7 +224,7 @@ pub fn create_invite(
     let signer = &reporter.credential.signer;
     let (invite, entry) =
         store::create_invite_in_zone(signer, &reporter.trust, zone, expiry, &mut Entropy::from_system());
-    destination.stage(page_url.map_or_else(|| invite.to_text(), |url| format_link(url, &invite)))?;
+    destination.stage(page_url.map_or_else(|| invite.to_text(), |url| format_invite_link(url, &invite)))?;
     reporter.invites.update_list(|list| match list.entries.insert(name.to_owned(), entry.clone()) {
         Some(_) => Err(failure!(InvalidInput, "an invite named {name:?} exists; revoke it or choose another name")),
         None => reporter.invites.record_confirmation(name, &entry),

@@ -17,6 +17,6 @@ mod manifest_change;
 mod manifest_push;
 pub mod organization;
 mod roster_change;
-mod site_check;
+pub mod site_check;
 pub mod status;
 pub mod subscriber;

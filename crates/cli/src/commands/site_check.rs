@@ -26,7 +26,7 @@ const MAX_RESPONSE_LENGTH: usize = 16 << 20;
 #[strum(serialize_all = "kebab-case")]
 pub enum SiteState {
     Current,
-    /// Its manifest lists other relays or endpoints than the cluster's.
+    /// Its manifest lists other relays or endpoints than the cluster's, or lacks an issuer of short links.
     Outdated,
     /// The response is not a manifest of this organization.
     Invalid,
@@ -44,14 +44,26 @@ pub struct SiteReport {
 /// Compares the manifest beside the page at `page_url` with that of `trust`.
 pub async fn check_site(page_url: &Url, trust: &Trust, timeout: Duration) -> Result<SiteReport> {
     let url = page_url.join(MANIFEST_PATH)?;
-    let response = tokio::time::timeout(timeout, fetch_file(&url)).await.context("it did not answer in time").flatten();
-    let (state, cause) = match response.map(|body| has_same_relays(&body, trust)) {
+    let (state, cause) = match fetch_file_within(&url, timeout).await.map(|body| is_current(&body, trust)) {
         Ok(Ok(true)) => (SiteState::Current, None),
-        Ok(Ok(false)) => (SiteState::Outdated, Some(anyhow!("it lists other relays; see `manifest follow`"))),
+        Ok(Ok(false)) => (SiteState::Outdated, Some(anyhow!("it lists other relays, or lacks an issuer of links; see `manifest follow`"))),
         Ok(Err(error)) => (SiteState::Invalid, Some(error)),
         Err(error) => (SiteState::Unreachable, Some(error)),
     };
     Ok(SiteReport { url: url.into(), state, cause: cause.map(|error| flatten_message(&format!("{error:#}"))) })
+}
+
+/// Returns the manifest beside the page at `page_url`. It may have expired.
+pub async fn fetch_site_trust(page_url: &Url, timeout: Duration) -> Result<Trust> {
+    parse_trust(&fetch_file_within(&page_url.join(MANIFEST_PATH)?, timeout).await?)
+}
+
+fn parse_trust(body: &[u8]) -> Result<Trust> {
+    Ok(ManifestFile::from_text(&String::from_utf8_lossy(body))?.to_trust_ignoring_expiry()?)
+}
+
+async fn fetch_file_within(url: &Url, timeout: Duration) -> Result<Bytes> {
+    tokio::time::timeout(timeout, fetch_file(url)).await.context("it did not answer in time").flatten()
 }
 
 async fn fetch_file(url: &Url) -> Result<Bytes> {
@@ -67,9 +79,12 @@ async fn fetch_file(url: &Url) -> Result<Bytes> {
     Ok(body.map_err(|cause| anyhow!(cause))?.to_bytes())
 }
 
-/// A page needs the manifest only for its relays, so an older or expired one with the same relays is as good.
-fn has_same_relays(body: &[u8], trust: &Trust) -> Result<bool> {
-    let served = ManifestFile::from_text(&String::from_utf8_lossy(body))?.to_trust_ignoring_expiry()?;
+/// A page needs the manifest only for its relays and issuers, so an older or expired one with the same is as good.
+fn is_current(body: &[u8], trust: &Trust) -> Result<bool> {
+    let served = parse_trust(body)?;
     ensure!(served.organization() == trust.organization(), "it is the manifest of another organization");
-    Ok(served.manifest().map(|manifest| &manifest.relays) == trust.manifest().map(|manifest| &manifest.relays))
+    let [served_issuers, issuers] =
+        [&served, trust].map(|trust| trust.signed_manifest().map(|manifest| manifest.list_issuers()).unwrap_or_default());
+    Ok(served.manifest().map(|manifest| &manifest.relays) == trust.manifest().map(|manifest| &manifest.relays)
+        && issuers.iter().all(|issuer| served_issuers.contains(issuer)))
 }

@@ -88,6 +88,7 @@ impl MembershipCommand {
         let (credential, Credential { role, expiry, .. }) = (file.signer.credential.clone(), file.credential().clone());
         let Role::Membership(channel) = role else { unreachable!("load_credential has checked the role") };
         let members = Members::new(Admin::start(file, trust)?.with_timeout(ROSTER_TIMEOUT), channel, expiry);
+        crate::commands::subscriber::prepare_shortener(context, members.admin());
         if !options.tokens.try_exists()? {
             create_token_file(&options.tokens)?;
         }

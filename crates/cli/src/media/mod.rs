@@ -12,6 +12,7 @@ mod line_input;
 pub(crate) mod publish;
 mod publisher_metrics;
 mod session;
+mod short_link;
 mod sink;
 mod source;
 mod totals;

@@ -3,13 +3,13 @@
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::pin::pin;
 
 use anyhow::Result;
 use blindrelay_client::node::{ViewerConfig, ViewerEnd, ViewerEvent, ViewerState};
 use blindrelay_client::position::{PositionFile, PreviousRun, create_directory};
-use blindrelay_client::store::{PrivateKey, Record, TicketFile};
+use blindrelay_client::store::{FileError, FormatError, PrivateKey, Record, TicketFile};
 use blindrelay_client::{Viewer, get_now};
 use blindrelay_proto::ViewerAccess;
 use clap::Args;
@@ -17,7 +17,7 @@ use clap::Args;
 use super::audience::{ViewerAudience, ViewerAudienceOptions};
 use super::session::{Client, SessionOptions, State, Update, poll_once, run_session};
 use super::sink::{Sink, SinkOptions};
-use crate::context::{Context, load_access_envelope};
+use crate::context::{Context, read_access_text};
 use crate::failure::{FailureKind, classify_refusal, failure};
 use crate::input::names::parse_label;
 use crate::output::Output;
@@ -27,11 +27,14 @@ const MAX_BATCH_SIZE: usize = 32;
 
 #[derive(Args)]
 pub struct WatchOptions {
-    /// A file with the ticket (- for standard input); line breaks, quoting and surrounding text are ignored
+    /// A file with the ticket or link (- for standard input); line breaks, quoting and surrounding text are ignored
     ticket: PathBuf,
     /// The subscriber's own key, for a ticket that was issued for a public key
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
+    /// The manifest with which to open a short link [default: the one beside the link's page]
+    #[arg(long, value_name = "FILE")]
+    manifest: Option<PathBuf>,
     /// Prefer the relays of this zone
     #[arg(long, value_parser = parse_label)]
     zone: Option<String>,
@@ -47,7 +50,7 @@ pub struct WatchOptions {
 }
 
 pub async fn watch_channel(context: &Context, options: WatchOptions) -> Result<()> {
-    let access = load_access(context, &options.ticket, options.key.as_deref())?;
+    let access = load_access(context, &options).await?;
     context.check_access("the ticket", access.organization, &access.ticket, &access.bootstrap)?;
     let sink = Sink::open(&options.sink).await?;
     let open_position_file =
@@ -88,8 +91,13 @@ fn warn_about_position(output: Output, error: &io::Error) {
     ));
 }
 
-fn load_access(context: &Context, path: &Path, key_path: Option<&Path>) -> Result<ViewerAccess> {
-    let ticket: TicketFile = context.open_envelope(&load_access_envelope(path)?, path)?;
+async fn load_access(context: &Context, options: &WatchOptions) -> Result<ViewerAccess> {
+    let (path, key_path) = (&options.ticket, options.key.as_deref());
+    let text = read_access_text(path)?;
+    let ticket: TicketFile = match text.parse() {
+        Err(FormatError::ManifestRequired) => super::short_link::expand_link(&text, path, options.manifest.as_deref()).await?,
+        envelope => context.open_envelope(&envelope.map_err(|cause| FileError::format(path, cause))?, path)?,
+    };
     let own_key = key_path.map(PrivateKey::load).transpose()?;
     ticket.into_access(own_key.map(|key| key.0)).map_err(|_| match key_path {
         Some(key_path) => failure!(InvalidInput, "{path:?} was issued for another key than {key_path:?}"),

@@ -14,6 +14,7 @@ mod follower;
 mod fuse;
 mod input;
 mod invites;
+mod links;
 mod lists;
 mod logs;
 mod manifests;

@@ -170,6 +170,11 @@ impl Admin {
         self.roster.get_trust()
     }
 
+    /// Returns what writes this credential's tickets as short links, if the newest manifest lists it as an issuer.
+    pub fn create_shortener(&self) -> Option<crate::store::TicketShortener> {
+        crate::store::TicketShortener::new(&self.get_newest_trust(), &self.signer.credential)
+    }
+
     /// Returns a future that reports each change between UDP and TCP on the way to the roster, and why a gateway cannot be
     /// reached. It ends when this client is dropped.
     pub fn watch_carrier<F: FnMut(CarrierEvent)>(&self, handle_event: F) -> impl Future<Output = ()> + use<F> {

@@ -81,8 +81,8 @@ impl Batch {
             Some(public_key) => (public_key, None),
             None => {
                 let identity = match is_repeatable {
-                    true => self.signer.identity.derive_child("blindrelay member link", &parts),
-                    false => Identity::generate(&mut Entropy::from_system()),
+                    true => self.signer.identity.derive_child("blindrelay member link", &parts).shorten_seed(),
+                    false => Identity::from_short_seed(&Entropy::from_system().generate_array().into()),
                 };
                 (*identity.public(), Some(identity))
             }

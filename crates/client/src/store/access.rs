@@ -3,7 +3,7 @@
 use blindrelay_proto::{Entropy, Invite, Signer, TicketFile, Trust, UnixTime, ViewerAccess, create_invite_in_zone};
 use zeroize::Zeroizing;
 
-use super::{FormatError, InviteEntry, Kind, Record};
+use super::{FormatError, InviteEntry, Kind, Record, TicketShortener};
 
 impl Record for TicketFile {
     const KIND: Kind = Kind::Ticket;
@@ -32,6 +32,20 @@ impl Record for Invite {
 /// Returns the link that opens `record`, a ticket or an invite, in the page at `page_url`.
 pub fn format_link(page_url: impl AsRef<str>, record: &impl Record) -> Zeroizing<String> {
     Zeroizing::new([page_url.as_ref(), "#", &record.to_text()].concat())
+}
+
+/// Like [`format_link`], in the short form if there is a `shortener` and `ticket` has one.
+pub fn format_ticket_link(page_url: impl AsRef<str>, ticket: &TicketFile, shortener: Option<&TicketShortener>) -> Zeroizing<String> {
+    join_link(page_url.as_ref(), shortener.and_then(|shortener| shortener.format_fragment(ticket)), ticket)
+}
+
+/// Like [`format_link`], in the short form if `invite` has one.
+pub fn format_invite_link(page_url: impl AsRef<str>, invite: &Invite) -> Zeroizing<String> {
+    join_link(page_url.as_ref(), invite.format_fragment(), invite)
+}
+
+fn join_link(page_url: &str, fragment: Option<Zeroizing<String>>, record: &impl Record) -> Zeroizing<String> {
+    fragment.map_or_else(|| format_link(page_url, record), |fragment| Zeroizing::new([page_url, &fragment].concat()))
 }
 
 /// Returns a new invite to the line of `reporter`, and the entry with which the reporter's listener accepts it.

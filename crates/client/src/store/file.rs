@@ -78,7 +78,7 @@ pub fn read_text(path: &Path) -> Result<Zeroizing<String>, FileError> {
 }
 
 /// Like [`read_text`], but replaces invalid bytes. A record is ASCII, so the encoding of the prose around it is moot.
-pub(super) fn read_record_text(path: &Path) -> Result<Zeroizing<String>, FileError> {
+pub fn read_record_text(path: &Path) -> Result<Zeroizing<String>, FileError> {
     decode_file(path).map(|(text, _)| text)
 }
 

@@ -1,14 +1,28 @@
-//! The stored format of a subscriber list, and the migration of its earlier versions.
+//! The stored formats of subscriber and credential lists, and the migration of their earlier versions.
 
 use blindrelay_proto::{PublicIdentity, UnixTime, codec};
 
-use super::lists::{SubscriberEntry, SubscriberList};
+use super::lists::{CredentialEntry, CredentialList, SubscriberEntry, SubscriberList};
 use super::{FormatError, Kind, Record};
 
 /// The expiry, whether the subscriber was removed, and the subscriber's own key.
 type SubscriberEntryVersion1 = (UnixTime, bool, Option<PublicIdentity>);
 /// The fields of [`SubscriberEntry`] up to `spellings`.
 type SubscriberEntryVersion2 = (Option<UnixTime>, bool, bool, Option<PublicIdentity>, Vec<String>);
+
+impl Record for CredentialList {
+    const KIND: Kind = Kind::CredentialList;
+
+    fn decode_body(_kind: Kind, version: u32, body: &[u8]) -> Result<Self, FormatError> {
+        if version > 3 {
+            return Ok(codec::decode(body)?);
+        }
+        let entries = codec::decode::<Vec<_>>(body)?.into_iter().map(|(name, credential, channel_name, is_revoked)| {
+            (name, CredentialEntry { credential, channel_name, is_revoked, issuer_record: None })
+        });
+        Ok(Self { entries: entries.collect() })
+    }
+}
 
 impl Record for SubscriberList {
     const KIND: Kind = Kind::SubscriberList;

@@ -11,7 +11,7 @@ use blindrelay_roster::{Register, SubscriberState};
 use serde::{Deserialize, Serialize};
 
 use super::invite_revocations::has_revocation;
-use super::{FileError, Kind, Record, load_record, resolve_link};
+use super::{FileError, IssuerRecord, Kind, Record, load_record, resolve_link};
 use crate::names::{normalize_channel_name, normalize_subscriber_name};
 
 /// The credentials that an organization has issued, so that one can be revoked after its file is lost.
@@ -19,10 +19,6 @@ use crate::names::{normalize_channel_name, normalize_subscriber_name};
 pub struct CredentialList {
     /// The credentials by the operator's name for them.
     pub entries: BTreeMap<String, CredentialEntry>,
-}
-
-impl Record for CredentialList {
-    const KIND: Kind = Kind::CredentialList;
 }
 
 /// One credential of a [`CredentialList`].
@@ -34,6 +30,8 @@ pub struct CredentialEntry {
     pub channel_name: Option<String>,
     /// Whether every later manifest must revoke the credential.
     pub is_revoked: bool,
+    /// What manifests hold for the short links of an administrator or membership service, from format version 4 on.
+    pub issuer_record: Option<IssuerRecord>,
 }
 
 /// The names of one channel's subscribers. The roster decides who may watch, but it holds only pseudonyms.

@@ -31,12 +31,13 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
 
-pub use access::{create_invite, format_link};
+pub use access::{create_invite, format_invite_link, format_link, format_ticket_link};
+pub use blindrelay_proto::link::{IssuerRecord, ShortTicket, TicketShortener};
 pub use blindrelay_proto::record_cipher::ListKey;
 pub use blindrelay_proto::text::{FormatError, Kind};
 pub use blindrelay_proto::{InviteEntry, StoredChannelSecret, TicketFile, create_invite_in_zone};
 pub use envelope::Envelope;
-pub use file::{FileError, read_text};
+pub use file::{FileError, read_record_text, read_text};
 pub use invite_revocations::{InviteRevocations, InviteStatus};
 pub use keys::{CredentialFile, OrganizationKey, PrivateKey};
 pub use lists::{CredentialEntry, CredentialList, InviteList, ListedTicket, SubscriberEntry, SubscriberList};

@@ -55,6 +55,9 @@ export default {
   "invite.detail": "Öffnen Sie sie mit dem Programm „blindrelay call dial“, oder fügen Sie den Link einer Sendung ein.",
   "not-a-ticket": "Dies ist kein Link zu einer Sendung",
   "not-a-ticket.detail": "Es ist ein anderer Datensatz von blindrelay. Fügen Sie Ihren Link oder Ihr Ticket ein.",
+  "unknown-issuer": "Diese Website kennt diesen Link nicht",
+  "unknown-issuer.detail":
+    "Der Link ist abgelaufen oder gehört zu einer anderen Organisation, oder die Datei „manifest“ dieser Website ist veraltet.",
   "foreign-ticket": "Dieser Link gehört zu einer anderen Organisation",
   "foreign-ticket.detail": "Diese Website zeigt nur ihre eigenen Sendungen.",
   "needs-key": "Dieses Ticket braucht Ihren eigenen Schlüssel",

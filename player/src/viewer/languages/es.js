@@ -53,6 +53,9 @@ export default {
   "invite.detail": "Ábrela con el programa «blindrelay call dial», o pega el enlace de una emisión.",
   "not-a-ticket": "Esto no es un enlace a una emisión",
   "not-a-ticket.detail": "Es otro tipo de registro de blindrelay. Pega el enlace o el tique que recibiste.",
+  "unknown-issuer": "Este sitio no reconoce este enlace",
+  "unknown-issuer.detail":
+    "El enlace ha caducado o es de otra organización, o el archivo «manifest» de este sitio está desactualizado.",
   "foreign-ticket": "Este enlace es de otra organización",
   "foreign-ticket.detail": "Este sitio solo reproduce sus propias emisiones.",
   "needs-key": "Este tique necesita tu propia clave",

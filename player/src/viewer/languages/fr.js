@@ -54,6 +54,9 @@ export default {
   "invite.detail": "Ouvrez-la avec le programme « blindrelay call dial », ou collez le lien d’une diffusion.",
   "not-a-ticket": "Ce n’est pas le lien d’une diffusion",
   "not-a-ticket.detail": "C’est un autre type de donnée blindrelay. Collez le lien ou le ticket que vous avez reçu.",
+  "unknown-issuer": "Ce site ne connaît pas ce lien",
+  "unknown-issuer.detail":
+    "Le lien a expiré ou provient d’une autre organisation, ou le fichier « manifest » de ce site est obsolète.",
   "foreign-ticket": "Ce lien provient d’une autre organisation",
   "foreign-ticket.detail": "Ce site ne lit que ses propres diffusions.",
   "needs-key": "Ce ticket nécessite votre propre clé",

@@ -8,10 +8,9 @@ use blindrelay_client::store::{StagedFile, TicketFile, read_text};
 use blindrelay_net::job_pool::map_in_parallel;
 use clap::Args;
 use serde_json::json;
-use url::Url;
 use zeroize::Zeroizing;
 
-use super::format_ticket;
+use super::TicketFormat;
 use super::messages::wrap_sink_error;
 use crate::context::{Context, check_absent};
 use crate::failure::failure;
@@ -106,14 +105,14 @@ pub fn list_subscribers(spreadsheet: &Spreadsheet) -> Vec<&Subscriber> {
 pub struct TicketTable<'a> {
     file: StagedFile,
     spreadsheet: &'a Spreadsheet,
-    player_url: Option<&'a Url>,
+    format: TicketFormat<'a>,
 }
 
 impl<'a> TicketTable<'a> {
     /// Fails if `path` exists or cannot be created.
-    pub fn new(path: &Path, spreadsheet: &'a Spreadsheet, player_url: Option<&'a Url>) -> Result<Self> {
+    pub fn new(path: &Path, spreadsheet: &'a Spreadsheet, format: TicketFormat<'a>) -> Result<Self> {
         check_absent(path)?;
-        let mut table = Self { file: StagedFile::new(path)?, spreadsheet, player_url };
+        let mut table = Self { file: StagedFile::new(path)?, spreadsheet, format };
         table.append_rows(&[["email", "ticket"]
             .into_iter()
             .chain(spreadsheet.other_headings.iter().map(String::as_str))
@@ -139,7 +138,7 @@ impl<'a> TicketTable<'a> {
 impl TicketSink for TicketTable<'_> {
     fn append_tickets(&mut self, tickets: &[(usize, &TicketFile)]) -> Result<(), ChannelError> {
         let Spreadsheet { members, other_headings, .. } = self.spreadsheet;
-        let texts = map_in_parallel(tickets, |(_, ticket)| format_ticket(ticket, self.player_url));
+        let texts = map_in_parallel(tickets, |(_, ticket)| self.format.format_ticket(ticket));
         let rows = tickets.iter().zip(&texts).map(|((index, _), text)| {
             let member = &members[*index];
             let other_cells = member.other_cells.iter().chain(std::iter::repeat("")).take(other_headings.len());

@@ -40,7 +40,7 @@ pub async fn import_subscribers(context: &Context, options: ImportOptions) -> Re
     let channel = issuer.open_channel(context)?;
     let explain_error = |error| convert_error(error, channel.list());
     channel.require_list().map_err(explain_error)?;
-    let table = TicketTable::new(&options.output, &spreadsheet, options.ticket.link.as_ref())?;
+    let table = TicketTable::new(&options.output, &spreadsheet, issuer.create_format(context))?;
 
     let members = list_subscribers(&spreadsheet);
     let plan = plan_import(&channel, &members, options.reissue).await.map_err(explain_error)?;

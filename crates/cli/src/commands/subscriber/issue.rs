@@ -6,12 +6,11 @@ use blindrelay_client::admin::{
 };
 use blindrelay_client::store::TicketFile;
 use blindrelay_proto::UnixTime;
-use url::Url;
 use zeroize::Zeroizing;
 
 use super::messages::{convert_error, wrap_sink_error};
 use super::store::SubscriberStore;
-use super::{SingleTicketOptions, TicketOptions, format_ticket};
+use super::{SingleTicketOptions, TicketFormat, TicketOptions, prepare_shortener};
 use crate::commands::delivery::SecretDestination;
 use crate::context::{AdminSession, Context, ExpiryPolicy};
 use crate::output::Output;
@@ -36,6 +35,11 @@ impl<'a> Issuer<'a> {
         Ok(Self { expiry: context.limit_expiry(options.valid_for, &session.credential), session, options })
     }
 
+    pub fn create_format(&self, context: &Context) -> TicketFormat<'a> {
+        let player_url = self.options.link.as_ref();
+        TicketFormat { player_url, shortener: player_url.and_then(|_| prepare_shortener(context, &self.session.admin)) }
+    }
+
     pub fn open_channel(&self, context: &Context) -> Result<ChannelAdmin<'_>> {
         let store = SubscriberStore::for_credential(&self.session.credential, &self.options.target.channel);
         store.open_channel(context, &self.session.admin)
@@ -55,7 +59,7 @@ impl<'a> Issuer<'a> {
         let sink = SingleTicketSink {
             output: context.output,
             name: &subscriber.name,
-            player_url: self.options.link.as_ref(),
+            format: self.create_format(context),
             text: None,
             deliver: prepare_delivery()?,
         };
@@ -69,7 +73,7 @@ impl<'a> Issuer<'a> {
 struct SingleTicketSink<'a, F> {
     output: Output,
     name: &'a str,
-    player_url: Option<&'a Url>,
+    format: TicketFormat<'a>,
     text: Option<Zeroizing<String>>,
     deliver: F,
 }
@@ -77,10 +81,10 @@ struct SingleTicketSink<'a, F> {
 impl<F: FnOnce(Zeroizing<String>) -> Result<()> + Send> TicketSink for SingleTicketSink<'_, F> {
     fn append_tickets(&mut self, tickets: &[(usize, &TicketFile)]) -> Result<(), ChannelError> {
         if let [(_, ticket)] = tickets {
-            if self.player_url.is_some() && ticket.identity.is_none() {
+            if self.format.player_url.is_some() && ticket.identity.is_none() {
                 self.output.print_warning("the ticket is for the subscriber's own key, so it is not a link");
             }
-            self.text = Some(format_ticket(ticket, self.player_url));
+            self.text = Some(self.format.format_ticket(ticket));
         }
         Ok(())
     }

@@ -18,7 +18,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use blindrelay_client::admin::IssueKind;
-use blindrelay_client::store::{Record, TicketFile, format_link};
+use blindrelay_client::Admin;
+use blindrelay_client::store::{Record, TicketFile, TicketShortener, format_ticket_link};
 use blindrelay_proto::PublicIdentity;
 use clap::{Args, Subcommand};
 use url::Url;
@@ -130,11 +131,32 @@ impl SubscriberCommand {
     }
 }
 
-/// Returns the ticket's text, in the fragment of `player_url` if that is set. Browsers send no fragment to a server.
-///
-/// A ticket for the subscriber's own key does not play in a browser, so it gets no link.
-fn format_ticket(ticket: &TicketFile, player_url: Option<&Url>) -> Zeroizing<String> {
-    player_url.filter(|_| ticket.identity.is_some()).map_or_else(|| ticket.to_text(), |url| format_link(url, ticket))
+/// How a command writes its tickets.
+pub struct TicketFormat<'a> {
+    player_url: Option<&'a Url>,
+    shortener: Option<TicketShortener>,
+}
+
+impl TicketFormat<'_> {
+    /// Returns the ticket's text, or its link if there is a `player_url`. Browsers send no fragment to a server.
+    ///
+    /// A ticket for the subscriber's own key does not play in a browser, so it gets no link.
+    fn format_ticket(&self, ticket: &TicketFile) -> Zeroizing<String> {
+        let player_url = self.player_url.filter(|_| ticket.identity.is_some());
+        player_url.map_or_else(|| ticket.to_text(), |url| format_ticket_link(url, ticket, self.shortener.as_ref()))
+    }
+}
+
+/// Returns what shortens the links of `admin`, or warns that they are long.
+pub fn prepare_shortener(context: &Context, admin: &Admin) -> Option<TicketShortener> {
+    let shortener = admin.create_shortener();
+    if shortener.is_none() {
+        context.output.print_warning(
+            "the links are long, because the manifest does not list this credential; run `manifest sign` and `manifest push`, \
+             after `credential create` if it is from before release 0.4.0",
+        );
+    }
+    shortener
 }
 
 /// Parses the URL of the web player. Whoever can alter that page gets the ticket, so it needs TLS except on loopback.

@@ -56,7 +56,7 @@ pub async fn synchronize_subscribers(context: &Context, options: SyncOptions) ->
     let channel = issuer.open_channel(context)?;
     let explain_error = |error| convert_error(error, channel.list());
     let output = options.output.as_ref().filter(|_| !options.dry_run);
-    let table = output.map(|path| TicketTable::new(path, &spreadsheet, options.ticket.link.as_ref())).transpose()?;
+    let table = output.map(|path| TicketTable::new(path, &spreadsheet, issuer.create_format(context))).transpose()?;
     let policy = SyncPolicy {
         readmits_members: options.readmit,
         confirms_suspended_tickets: options.yes,
