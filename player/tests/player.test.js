@@ -348,6 +348,26 @@ test("an unusable link, site or browser is explained", async (context) => {
   assert.deepEqual(player.errors, []);
 });
 
+test("a short link plays, and one whose issuer the site's manifest lacks is explained", async (context) => {
+  const cluster = await startCluster(context, 2);
+  const manifestPath = join(cluster.directory, "manifest");
+  const earlierManifest = await readFile(manifestPath);
+  await cluster.runCommand("manifest sign hosts.txt");
+  await cluster.runCommand("manifest push");
+  const link = await cluster.createLink("ada");
+  assert.equal(new URL(link).hash.length, 203);
+  await cluster.startPublisher();
+  cluster.startEncoder(FIRST_PROGRAM);
+  const player = await openPlayer(context, link);
+  await player.waitForPicture(180, "rb");
+
+  await player.page.goto(link.slice(0, -1));
+  await player.waitForState("damaged-ticket", "This link is incomplete or damaged");
+  await writeFile(manifestPath, earlierManifest);
+  await player.page.goto(link);
+  await player.waitForState("unknown-issuer", "This site does not know this link");
+});
+
 test("a web server that runs as another user can read a copy of the signed manifest", async (context) => {
   const cluster = await startCluster(context, 1);
   assert.equal((await stat(join(cluster.directory, "manifest"))).mode & 0o777, 0o644);

@@ -103,7 +103,10 @@ impl Service {
         };
         let expiry = SystemTime::UNIX_EPOCH + Duration::from_secs(ticket.ticket.get_unverified().expiry.0);
         let expiry = humantime::format_rfc3339_seconds(expiry).to_string();
-        Ok(Json(LinkResponse { link: format_ticket_link(&self.player_url, &ticket, self.members.admin().create_shortener().as_ref()), expiry }))
+        Ok(Json(LinkResponse {
+            link: format_ticket_link(&self.player_url, &ticket, self.members.admin().create_shortener().as_ref()),
+            expiry,
+        }))
     }
 }
 

@@ -52,7 +52,11 @@ impl IssuerRecord {
     /// Encrypts `credential` under the key that the links of its tickets hold.
     pub fn seal(credential: &Signed<Credential>) -> Self {
         let mut ciphertext = encode(credential);
-        let tag = create_issuer_cipher(&compute_issuer_key(credential)).seal_in_place([0; NONCE_LENGTH], &[], &mut ciphertext);
+        let tag = create_issuer_cipher(&compute_issuer_key(credential)).seal_in_place(
+            [0; NONCE_LENGTH],
+            &[],
+            &mut ciphertext,
+        );
         ciphertext.extend(tag);
         Self { expiry: credential.get_unverified().expiry, ciphertext }
     }
@@ -84,7 +88,16 @@ impl TicketShortener {
             StoredChannelSecret::Sealed(_) => return None,
         };
         let (seed, signature) = (file.identity.as_ref()?.get_short_seed()?, file.ticket.record.get_plain_signature()?);
-        let ticket = ShortTicket { issuer_key: self.issuer_key, channel, subscriber, serial, expiry, signature, seed, channel_secret };
+        let ticket = ShortTicket {
+            issuer_key: self.issuer_key,
+            channel,
+            subscriber,
+            serial,
+            expiry,
+            signature,
+            seed,
+            channel_secret,
+        };
         (file.ticket.credential == self.issuer).then(|| format_fragment(TICKET_MARKER, &ticket))
     }
 }
@@ -206,9 +219,14 @@ fn parse_fragment<T: DeserializeOwned>(marker: &str, text: &str) -> Result<T, Fo
         let expected = append_checksum(marker, &bytes[..bytes.len() - remainder.len()]);
         bytes.starts_with(&expected).then_some((value, expected))
     };
-    let mut fragments = compact.match_indices(marker).map(|(index, _)| decode_fragment(&compact[index + marker.len()..]));
+    let mut fragments =
+        compact.match_indices(marker).map(|(index, _)| decode_fragment(&compact[index + marker.len()..]));
     let (value, bytes) = fragments.next().ok_or(FormatError::Missing)?.ok_or(FormatError::Checksum)?;
-    if fragments.all(|other| other.is_some_and(|(_, other)| other == bytes)) { Ok(value) } else { Err(FormatError::Multiple) }
+    if fragments.all(|other| other.is_some_and(|(_, other)| other == bytes)) {
+        Ok(value)
+    } else {
+        Err(FormatError::Multiple)
+    }
 }
 
 #[cfg(test)]
@@ -232,7 +250,12 @@ mod tests {
             let contact = Contact { address: ([192, 0, 2, index], 65_535).into(), key: ExchangeKey([index; 32]) };
             RelayEntry::new(contact, VerifyingKey([index; 32]), format!("zone-{}", index % 3))
         };
-        let manifest = Manifest { version: 1, expiry: EXPIRY, relays: (0..200).map(create_relay).collect(), ..Manifest::default() };
+        let manifest = Manifest {
+            version: 1,
+            expiry: EXPIRY,
+            relays: (0..200).map(create_relay).collect(),
+            ..Manifest::default()
+        };
         let records = Vec::from_iter(issuers.iter().map(|signer| IssuerRecord::seal(&signer.credential)));
         let manifest = manifest.sign_with_issuers(1, &records, organization);
         Trust::with_manifest(organization.public().signing, manifest, UnixTime(0)).unwrap()
@@ -241,7 +264,13 @@ mod tests {
     /// Returns a ticket whose every field has its longest encoding, and its fragment.
     fn create_ticket(signer: &Signer) -> (TicketFile, String) {
         let (channel, identity) = (StreamId([3; 16]), create_identity(4).shorten_seed());
-        let ticket = Ticket { channel, subscriber: SubscriberId([5; 16]), serial: Serial(u32::MAX), expiry: EXPIRY, identity: *identity.public() };
+        let ticket = Ticket {
+            channel,
+            subscriber: SubscriberId([5; 16]),
+            serial: Serial(u32::MAX),
+            expiry: EXPIRY,
+            identity: *identity.public(),
+        };
         let secret = ChannelRoot::derive(&create_identity(1)).derive_channel_secret(&channel);
         let trust = create_trust(&create_identity(1), &[signer]);
         let file = TicketFile {
@@ -303,7 +332,8 @@ mod tests {
     #[test]
     fn invite_link_needs_no_manifest_and_keeps_the_ranking() {
         let (reporter, trust) = (issue_signer(Role::Reporter), create_trust(&create_identity(1), &[]));
-        let (invite, entry) = create_invite_in_zone(&reporter, &trust, Some("zone-1"), EXPIRY, &mut Entropy::from_seed(1));
+        let (invite, entry) =
+            create_invite_in_zone(&reporter, &trust, Some("zone-1"), EXPIRY, &mut Entropy::from_seed(1));
         let fragment = invite.format_fragment().unwrap();
         assert!(fragment.len() < 500, "{}", fragment.len());
         let record: crate::text::TextRecord = format!("https://call.example.org/{}", *fragment).parse().unwrap();

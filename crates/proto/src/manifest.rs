@@ -160,7 +160,12 @@ impl Manifest {
     }
 
     /// Like [`sign_with_history`](Self::sign_with_history), with the records of those who issue short links.
-    pub fn sign_with_issuers(self, history_start: u64, issuers: &[IssuerRecord], organization: &Identity) -> Signed<Self> {
+    pub fn sign_with_issuers(
+        self,
+        history_start: u64,
+        issuers: &[IssuerRecord],
+        organization: &Identity,
+    ) -> Signed<Self> {
         let issuers = (!issuers.is_empty()).then(|| Extension { tag: ISSUERS_TAG, value: encode(issuers) });
         let extension = (history_start != self.get_default_history_start())
             .then(|| Extension { tag: HISTORY_START_TAG, value: encode(&history_start) });

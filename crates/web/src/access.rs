@@ -2,7 +2,9 @@
 
 use blindrelay_proto::link::ShortTicket;
 use blindrelay_proto::text::{FormatError, Kind, Protection, TextRecord};
-use blindrelay_proto::{Entropy, Manifest, Reachable, Signed, TicketFile, Trust, UnixTime, VerifyingKey, ViewerAccess, codec};
+use blindrelay_proto::{
+    Entropy, Manifest, Reachable, Signed, TicketFile, Trust, UnixTime, VerifyingKey, ViewerAccess, codec,
+};
 use zeroize::Zeroizing;
 
 /// Returns the ticket with the relays that have a gateway, and the site's manifest. An error is the name of the state

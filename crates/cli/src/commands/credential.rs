@@ -4,7 +4,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
-use blindrelay_client::store::{CredentialEntry, CredentialFile, CredentialList, IssuerRecord, OrganizationKey, Record, StagedFile};
+use blindrelay_client::store::{
+    CredentialEntry, CredentialFile, CredentialList, IssuerRecord, OrganizationKey, Record, StagedFile,
+};
 use blindrelay_net::get_now;
 use blindrelay_proto::enrollment::MAX_ENROLLED_RELAY_COUNT;
 use blindrelay_proto::{Entropy, Role};
@@ -190,8 +192,10 @@ impl<'a> StagedCredential<'a> {
         let path = get_credential_path(name);
         check_absent(&path)?;
         let file = key.issue_credential(role, get_now().wall + validity, &mut Entropy::from_system());
-        let issuer_record = matches!(role, Role::Administrator | Role::Membership(_)).then(|| IssuerRecord::seal(&file.signer.credential));
-        let entry = CredentialEntry { credential: file.credential().clone(), channel_name, is_revoked: false, issuer_record };
+        let issuer_record = matches!(role, Role::Administrator | Role::Membership(_))
+            .then(|| IssuerRecord::seal(&file.signer.credential));
+        let entry =
+            CredentialEntry { credential: file.credential().clone(), channel_name, is_revoked: false, issuer_record };
         Ok(Self { name, entry, file: StagedFile::with_line(&path, &encryption.encode_secret(&file, &path)?)? })
     }
 

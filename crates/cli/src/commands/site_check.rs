@@ -46,7 +46,10 @@ pub async fn check_site(page_url: &Url, trust: &Trust, timeout: Duration) -> Res
     let url = page_url.join(MANIFEST_PATH)?;
     let (state, cause) = match fetch_file_within(&url, timeout).await.map(|body| is_current(&body, trust)) {
         Ok(Ok(true)) => (SiteState::Current, None),
-        Ok(Ok(false)) => (SiteState::Outdated, Some(anyhow!("it lists other relays, or lacks an issuer of links; see `manifest follow`"))),
+        Ok(Ok(false)) => (
+            SiteState::Outdated,
+            Some(anyhow!("it lists other relays, or lacks an issuer of links; see `manifest follow`")),
+        ),
         Ok(Err(error)) => (SiteState::Invalid, Some(error)),
         Err(error) => (SiteState::Unreachable, Some(error)),
     };
@@ -83,8 +86,8 @@ async fn fetch_file(url: &Url) -> Result<Bytes> {
 fn is_current(body: &[u8], trust: &Trust) -> Result<bool> {
     let served = parse_trust(body)?;
     ensure!(served.organization() == trust.organization(), "it is the manifest of another organization");
-    let [served_issuers, issuers] =
-        [&served, trust].map(|trust| trust.signed_manifest().map(|manifest| manifest.list_issuers()).unwrap_or_default());
+    let [served_issuers, issuers] = [&served, trust]
+        .map(|trust| trust.signed_manifest().map(|manifest| manifest.list_issuers()).unwrap_or_default());
     Ok(served.manifest().map(|manifest| &manifest.relays) == trust.manifest().map(|manifest| &manifest.relays)
         && issuers.iter().all(|issuer| served_issuers.contains(issuer)))
 }

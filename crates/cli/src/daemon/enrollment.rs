@@ -6,7 +6,7 @@ use anyhow::Result;
 use blindrelay_client::discovery::resolve_name;
 use blindrelay_net::get_now;
 use blindrelay_proto::enrollment::MAX_ENROLLMENT_LENGTH;
-use blindrelay_proto::{Delegated, Enrollment, Entropy, Identity, Reachable, Trust, TrustError};
+use blindrelay_proto::{Delegated, Enrollment, Entropy, Identity, Reachable, RelayEntry, Trust, TrustError};
 use blindrelay_relay::EnrollmentState;
 use clap::Args;
 
@@ -54,6 +54,15 @@ impl EnrollmentOptions {
             node.listen.unwrap_or(select_bind_address(relay.contact.address, relay.list_contacts().count()));
 
         let (credential, trust) = context.load_credential(path, &node.manifest, "enrollment")?;
+        // A host's own name often resolves to a loopback address there.
+        let is_loopback = |relay: &RelayEntry| relay.list_contacts().all(|contact| contact.address.ip().is_loopback());
+        if is_loopback(&relay) && !trust.iterate_viewer_relays().any(is_loopback) {
+            let address = relay.contact.address;
+            return Err(failure!(
+                InvalidInput,
+                "--advertise gives the loopback address {address}, which no viewer reaches"
+            ));
+        }
         let record = credential.signer.sign(Enrollment(relay));
         if trust.verify(&record, get_now().wall) == Err(TrustError::Unauthorized) {
             return Err(failure!(

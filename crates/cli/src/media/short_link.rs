@@ -28,11 +28,17 @@ pub async fn expand_link(text: &str, path: &Path, manifest_path: Option<&Path>) 
             failure!(Unavailable, "cannot fetch the manifest beside {url}: {cause}; pass a copy with --manifest")
         })?,
         (None, _) => {
-            return Err(failure!(InvalidInput, "{path:?} has no https:// address before the link's #; save the whole link, or pass --manifest"));
+            return Err(failure!(
+                InvalidInput,
+                "{path:?} has no https:// address before the link's #; save the whole link, or pass --manifest"
+            ));
         }
     };
     ticket.expand(&trust, &mut Entropy::from_system()).ok_or_else(|| {
-        failure!(InvalidInput, "the manifest does not list the link's issuer, so it is outdated or another organization's")
+        failure!(
+            InvalidInput,
+            "the manifest does not list the link's issuer, so it is outdated or another organization's"
+        )
     })
 }
 

@@ -95,7 +95,9 @@ async fn load_access(context: &Context, options: &WatchOptions) -> Result<Viewer
     let (path, key_path) = (&options.ticket, options.key.as_deref());
     let text = read_access_text(path)?;
     let ticket: TicketFile = match text.parse() {
-        Err(FormatError::ManifestRequired) => super::short_link::expand_link(&text, path, options.manifest.as_deref()).await?,
+        Err(FormatError::ManifestRequired) => {
+            super::short_link::expand_link(&text, path, options.manifest.as_deref()).await?
+        }
         envelope => context.open_envelope(&envelope.map_err(|cause| FileError::format(path, cause))?, path)?,
     };
     let own_key = key_path.map(PrivateKey::load).transpose()?;

@@ -73,4 +73,8 @@ fn invalid_enrollment_options_are_refused_with_the_cause() {
     ] {
         cluster.assert_failure(&format!("relay --enroll {arguments}"), 2, expected_cause);
     }
+    let relay_address = cluster.relays[0].address.to_string();
+    cluster.write_file("hosts.txt", cluster.read_file("hosts.txt").replace(&relay_address, "192.0.2.1:7400"));
+    cluster.run_command("manifest sign hosts.txt");
+    cluster.assert_failure("relay --enroll enrollment.key --advertise localhost:7400", 2, "loopback address");
 }

@@ -30,7 +30,9 @@ fn link_is_short_once_the_manifest_lists_its_issuer_and_plays_with_the_sites_man
     cluster.assert_failure("watch links.csv", 3, "pass a copy with --manifest");
     cluster.write_file("cut.txt", &link[..link.len() - 1]);
     cluster.assert_failure("watch cut.txt", 2, "characters are missing");
-    let server = Process::spawn(&mut site.create_command("python3", &format!("-m http.server --bind 127.0.0.1 {}", port.number)));
+    let server = Process::spawn(
+        &mut site.create_command("python3", &format!("-m http.server --bind 127.0.0.1 {}", port.number)),
+    );
     let get_site_state = || {
         let output = cluster.run_to_exit(&format!("status --json --site {url}")).1.get_stdout_text();
         serde_json::from_str::<Value>(&output).unwrap()["sites"][0]["state"].clone()

@@ -35,7 +35,11 @@ pub fn format_link(page_url: impl AsRef<str>, record: &impl Record) -> Zeroizing
 }
 
 /// Like [`format_link`], in the short form if there is a `shortener` and `ticket` has one.
-pub fn format_ticket_link(page_url: impl AsRef<str>, ticket: &TicketFile, shortener: Option<&TicketShortener>) -> Zeroizing<String> {
+pub fn format_ticket_link(
+    page_url: impl AsRef<str>,
+    ticket: &TicketFile,
+    shortener: Option<&TicketShortener>,
+) -> Zeroizing<String> {
     join_link(page_url.as_ref(), shortener.and_then(|shortener| shortener.format_fragment(ticket)), ticket)
 }
 

@@ -17,8 +17,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use blindrelay_client::admin::IssueKind;
 use blindrelay_client::Admin;
+use blindrelay_client::admin::IssueKind;
 use blindrelay_client::store::{Record, TicketFile, TicketShortener, format_ticket_link};
 use blindrelay_proto::PublicIdentity;
 use clap::{Args, Subcommand};

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use blindrelay_client::store::{Record, TicketFile};
+use blindrelay_client::store::{ManifestFile, Record, ShortTicket};
 use blindrelay_proto::Entropy;
 use serde_json::{Value, json};
 
@@ -110,8 +110,10 @@ fn list_expectations(deliveries: &[Delivery]) -> Vec<(&str, bool)> {
 
 /// Checks every link against the roster's registers, and some with a real viewer.
 fn check_links(cluster: &Cluster, expectations: &[(&str, bool)]) {
-    let parse_ticket = |(link, _): &(&str, bool)| TicketFile::from_text(link).unwrap().ticket.get_unverified().clone();
-    let tickets = Vec::from_iter(expectations.iter().map(parse_ticket));
+    let trust = ManifestFile::load(cluster.get_path("manifest")).unwrap().to_trust_ignoring_expiry().unwrap();
+    let expand_link = |link| ShortTicket::parse(link).unwrap().expand(&trust, &mut Entropy::from_seed(1)).unwrap();
+    let tickets =
+        Vec::from_iter(expectations.iter().map(|(link, _)| expand_link(link).ticket.get_unverified().clone()));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let admin = connect_admin(cluster, "administrator.key");
     let ids = tickets.iter().map(|ticket| ticket.subscriber).collect();
@@ -125,7 +127,7 @@ fn check_links(cluster: &Cluster, expectations: &[(&str, bool)]) {
         println!("{} links with must_play = {must_play}", links.len());
         assert!(!links.is_empty(), "the record has no link with must_play = {must_play}");
         for (link, _) in links.iter().step_by(links.len().div_ceil(PLAYBACK_COUNT)) {
-            assert_eq!(is_link_admitted(cluster, link), must_play);
+            assert_eq!(is_link_admitted(cluster, &expand_link(link).to_text()), must_play);
         }
     }
 }
@@ -135,6 +137,8 @@ fn no_confirmed_lapse_plays_and_every_confirmed_member_does() {
     let (member_count, seed) = (read_variable("MEMBER_COUNT", 60), read_variable("SEED", 1));
     let (rate, duration_s) = (read_variable("CHANGE_RATE", 15), read_variable("DURATION_S", 12));
     let mut cluster = start_cluster(3);
+    cluster.run_command("manifest sign hosts.txt");
+    cluster.run_command("manifest push");
     cluster
         .write_file("members.csv", String::from_iter((0..member_count).map(|index| format!("m{index}@example.org\n"))));
     cluster.run_command("subscriber import --channel news members.csv --output tickets.csv");
