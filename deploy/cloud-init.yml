@@ -1,17 +1,18 @@
 #cloud-config
-# Prepares a Debian or Ubuntu host as a relay that serves browsers. See docs/operations.md.
-# It creates the relay's key, and starts the relay when the file manifest arrives in /var/lib/blindrelay-relay.
+# Makes a new Debian or Ubuntu host an enrolled relay that serves browsers. See docs/enrollment.md.
 
-fqdn: relay-1.example.net # The name of the certificate.
+fqdn: relay-7.example.net # Its DNS name, which must lead to the host's public address.
 prefer_fqdn_over_hostname: true
+# Otherwise that name resolves to a loopback address on the host itself.
+manage_etc_hosts: false
+package_update: true
 
 write_files:
-  - path: /etc/systemd/system/blindrelay-relay.path
-    content: |
-      [Path]
-      PathExists=/var/lib/blindrelay-relay/manifest
-      [Install]
-      WantedBy=multi-user.target
+  - path: /var/lib/blindrelay-relay/enrollment.key
+    permissions: "0600"
+    content: PUT-THE-TEXT-OF-enrollment.key-HERE
+  - path: /var/lib/blindrelay-relay/manifest
+    content: PUT-THE-TEXT-OF-manifest-HERE
 
 runcmd:
   - |
@@ -20,9 +21,9 @@ runcmd:
     curl --fail --location --output /root/blindrelay.deb https://files.example.org/blindrelay.deb
     echo 'PUT-THE-CHECKSUM-HERE  /root/blindrelay.deb' | sha256sum --check
     apt-get install --yes /root/blindrelay.deb
+    chown -R blindrelay: /var/lib/blindrelay-relay
     install -m 644 /usr/share/blindrelay/deploy/sysctl.conf /etc/sysctl.d/60-blindrelay.conf
-    sysctl --system
-    install -D -m 644 /usr/share/blindrelay/deploy/browsers.conf /etc/systemd/system/blindrelay-relay.service.d/browsers.conf
-    runuser -u blindrelay -- blindrelay -C /var/lib/blindrelay-relay key create >/root/relay.pub
+    sysctl -p /etc/sysctl.d/60-blindrelay.conf
+    install -D -m 644 /usr/share/blindrelay/deploy/enrolled.conf /etc/systemd/system/blindrelay-relay.service.d/enrolled.conf
     systemctl daemon-reload
-    systemctl enable --now blindrelay-relay.path
+    systemctl enable --now blindrelay-relay

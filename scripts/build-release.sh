@@ -49,6 +49,7 @@ build_debian_package() {
     cp -R README.md CHANGELOG.md LICENSE-APACHE LICENSE-MIT docs examples "$share/doc/blindrelay"
     sed -i 's|/usr/local/bin/blindrelay|/usr/bin/blindrelay|' "$share"/blindrelay/deploy/*.{conf,service}
     mv "$share"/blindrelay/deploy/*.service "$root/usr/lib/systemd/system"
+    mv "$share/blindrelay/deploy/blindrelay-hosts" "$root/usr/bin"
     "$binary" completions bash >"$share/bash-completion/completions/blindrelay"
     install deploy/debian/{postinst,prerm} "$root/DEBIAN"
     sed "s/@VERSION@/$version/; s/@ARCHITECTURE@/$architecture/; s/@GLIBC_VERSION@/${glibc_version#GLIBC_}/" \
