@@ -59,6 +59,8 @@ fn status_fails_for_a_site_that_lacks_the_clusters_relays() {
     let server = Process::spawn(&mut site.create_command("python3", &arguments));
     wait_until(|| get_state(&cluster) == "invalid", || server.get_stderr());
 
+    // From this version on, the manifest lists the administrator as an issuer.
+    cluster.run_command("manifest sign hosts.txt");
     site.write_file("manifest", cluster.read_file("manifest"));
     for (relay_count, expected_state) in [(2, "current"), (1, "outdated")] {
         cluster.relays.truncate(relay_count);

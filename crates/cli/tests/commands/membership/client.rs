@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 
 use crate::support::{Cluster, Port, Process, TIMEOUT, Workspace};
 
-pub const PLAYER_URL: &str = "https://watch.example.org/";
+pub const PLAYER_URL: &str = "https://localhost:1/";
 pub const TOKEN: &str = "0123456789abcdef0123456789abcdef";
 
 pub fn start_cluster(roster_count: usize) -> Cluster {
@@ -104,7 +104,7 @@ pub fn post_json(port: u16, operation: &str, body: &Value) -> io::Result<(u16, V
 pub fn is_link_admitted(workspace: &Workspace, link: &str) -> bool {
     workspace.write_file("member.link", link);
     let lockout_time = std::time::Instant::now() + std::time::Duration::from_secs(3);
-    let is_admitted = || crate::recovery::is_ticket_admitted(workspace, "member.link");
+    let is_admitted = || crate::recovery::is_ticket_admitted(workspace, "member.link --manifest manifest");
     is_admitted() && {
         std::thread::sleep(lockout_time.saturating_duration_since(std::time::Instant::now()));
         is_admitted()

@@ -127,7 +127,7 @@ fn check_links(cluster: &Cluster, expectations: &[(&str, bool)]) {
         println!("{} links with must_play = {must_play}", links.len());
         assert!(!links.is_empty(), "the record has no link with must_play = {must_play}");
         for (link, _) in links.iter().step_by(links.len().div_ceil(PLAYBACK_COUNT)) {
-            assert_eq!(is_link_admitted(cluster, &expand_link(link).to_text()), must_play);
+            assert_eq!(is_link_admitted(cluster, link), must_play);
         }
     }
 }

@@ -22,7 +22,7 @@ fn newest_event_decides_at_any_instance() {
     let link = first.get_link("ada").unwrap();
     assert!(link.starts_with(&format!("{PLAYER_URL}#")));
     cluster.write_file("ada.link", &link);
-    let mut viewer = cluster.spawn_process("watch ada.link");
+    let mut viewer = cluster.spawn_process("watch ada.link --manifest manifest");
     viewer.wait_for_frames();
     wait_until(|| cluster.distributors[0].get_metric("admissions") == 1, || viewer.get_stderr());
 
