@@ -8,10 +8,11 @@ import { PageState } from "./page-state.js";
 import { Playback } from "./playback.js";
 import { RETRY_INTERVAL_MS, isClockAhead, sleepWithJitter } from "./site.js";
 import { TICKET_STATES } from "./states.js";
-import { loadBranding } from "./viewer/branding.js";
+import { applyBranding, loadSettings } from "./viewer/branding.js";
 import { CaptionView } from "./viewer/caption-view.js";
 import { DENIED_STATES, EmbedReporter, IS_EMBEDDED } from "./viewer/embedding.js";
 import { QuestionView } from "./viewer/question-view.js";
+import { findZone } from "./viewer/settings.js";
 import { getText, translatePage } from "./viewer/texts.js";
 
 const PAGE_UPDATE_INTERVAL_MS = 250;
@@ -52,6 +53,7 @@ const embedReporter = new EmbedReporter();
 const EMPTY_INFO = { type: "info", title: "", acceptsQuestions: false };
 let info = EMPTY_INFO;
 let canRenew = false;
+const settingsResult = loadSettings();
 /** @type {Worker | undefined} */
 let worker;
 let lastPageUpdate = 0;
@@ -228,6 +230,11 @@ function startWorker() {
   };
   sendCommand({ type: "start", ticket: decodeEscapes(location.hash.slice(1)) });
   sendCommand({ type: "setMaxRendition", rendition: controls.maxRendition });
+  settingsResult.then(({ settings }) => {
+    const { timeZone } = new Intl.DateTimeFormat().resolvedOptions();
+    const zone = new URLSearchParams(location.search).get("zone") || findZone(settings, timeZone);
+    sendCommand({ type: "setZone", zone });
+  });
 }
 
 getElement("ticket-form", HTMLFormElement).onsubmit = (event) => {
@@ -248,8 +255,8 @@ addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
 document.documentElement.classList.toggle("embedded", IS_EMBEDDED);
 translatePage();
 startPlayer();
-// Playback does not wait for the settings.
-loadBranding().then((settings) => {
+settingsResult.then(async ({ settings, errors }) => {
+  await applyBranding(settings, errors);
   canRenew = settings.renewUrl !== "";
   embedReporter.origins = settings.embedOrigins;
   controls.updateTexts();

@@ -48,6 +48,7 @@ export type Command =
   | { type: "start"; ticket: string }
   | { type: "setMaxRendition"; rendition: number | undefined }
   | { type: "requireKeyframe" }
+  | { type: "setZone"; zone: string | undefined }
   | { type: "ask"; text: string }
   | { type: "leave" };
 

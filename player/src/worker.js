@@ -6,6 +6,14 @@ import { Driver, HAS_WEB_TRANSPORT, MANIFEST_REFRESH_INTERVAL_MS, STATES_WITHOUT
 import { fetchFile, fetchManifest, sleepWithJitter } from "./site.js";
 import loadModule, { Viewer } from "./viewer.js";
 
+/** The viewer starts without a zone if the page has not stated one this long after the module has loaded. */
+const MAX_ZONE_DELAY_MS = 2000;
+
+/** @type {string | undefined} */
+let zone;
+/** @type {(value?: unknown) => void} */
+let resolveZone = () => {};
+const zoneArrival = new Promise((resolve) => (resolveZone = resolve));
 /** @type {Viewer | undefined} */
 let viewer;
 /** @type {number | undefined} */
@@ -33,6 +41,7 @@ function handleEvents(events) {
 async function startViewer(ticket) {
   const loading = fetchFile("viewer_bg.wasm").then((bytes) => loadModule({ module_or_path: bytes }));
   let [manifest] = await Promise.all([fetchManifest(), loading]);
+  await Promise.race([zoneArrival, sleepWithJitter(MAX_ZONE_DELAY_MS)]);
   createViewer(ticket, manifest);
   while (!hasEnded) {
     await sleepWithJitter(MANIFEST_REFRESH_INTERVAL_MS);
@@ -64,7 +73,7 @@ function updateManifest(ticket, manifest) {
  * @param {string} manifest
  */
 function createViewer(ticket, manifest) {
-  viewer = new Viewer(ticket, manifest, HAS_WEB_TRANSPORT);
+  viewer = new Viewer(ticket, manifest, HAS_WEB_TRANSPORT, zone);
   viewer.setMaxRendition(maxRendition);
   driver.setClient(viewer);
 }
@@ -80,6 +89,9 @@ addEventListener("message", (/** @type {MessageEvent<Command>} */ { data: comman
     viewer?.setMaxRendition(maxRendition);
   } else if (command.type === "requireKeyframe") {
     viewer?.requireKeyframe();
+  } else if (command.type === "setZone") {
+    zone = command.zone;
+    resolveZone();
   } else if (command.type === "ask") {
     const refusal = viewer ? viewer.askQuestion(command.text) : "closed";
     postMessage(refusal ? [{ type: "question", state: refusal }] : []);

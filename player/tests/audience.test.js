@@ -57,9 +57,10 @@ async function saveScreenshot(page, name) {
 test("a subscriber waits, asks and reads captions on a branded page, and in a members' site", async (context) => {
   const [cluster, browser] = [new Cluster(), await launchBrowser()];
   context.after(() => Promise.all([browser.close(), cluster.stop()]));
-  await cluster.start(1);
+  cluster.zones = ["west", "east", "europe"];
+  await cluster.start(3);
   const getPath = (/** @type {string} */ name) => join(cluster.directory, name);
-  const embeddedLink = await cluster.createLink("bob");
+  const embeddedLink = (await cluster.createLink("bob")).replace("#", "?zone=east#");
   const listedOrigin = await startMembersSite(context, embeddedLink);
   const settings = {
     name: "Der <b>Bote</b>",
@@ -69,6 +70,7 @@ test("a subscriber waits, asks and reads captions on a branded page, and in a me
     texts: { renew: "Abo verlängern" },
     renewUrl: "https://members.example.org/renew",
     embedOrigins: [listedOrigin],
+    zones: { Europe: "europe", America: "west" },
   };
   await writeFile(getPath("settings.json"), `\ufeff${JSON.stringify(settings)}`);
   await writeFile(getPath("captions.vtt"), "WEBVTT\n\n00:01.000 --> 59:00.000\n<v Ada>Guten Abend &lt;alle&gt;\n");
@@ -96,6 +98,10 @@ test("a subscriber waits, asks and reads captions on a branded page, and in a me
   await page.getByText(QUESTION).waitFor();
   const caption = page.getByText("Guten Abend <alle>");
   await caption.waitFor();
+  await waitUntil(
+    () => player.getStatistics(),
+    ({ relay }) => relay.endsWith(`:${cluster.relays[2]?.port}`),
+  );
   await saveScreenshot(page, "audience-800");
   await page.setViewportSize({ width: 360, height: 740 });
   await player.waitForState("playing", "Live");
@@ -120,6 +126,7 @@ test("a subscriber waits, asks and reads captions on a branded page, and in a me
     .locator("#player")
     .evaluate(({ clientWidth, scrollHeight }) => [clientWidth, scrollHeight]);
   assert.deepEqual(bounds, [480, 300]);
+  await frame.locator("#carrier", { hasText: `:${cluster.relays[1]?.port}` }).waitFor({ state: "attached" });
   await saveScreenshot(listed, "embedded");
   await unlisted.frameLocator("iframe").getByText("Frage aus dem Publikum").waitFor();
   await cluster.runCommand("subscriber remove bob@example.org --channel news --timeout 60s");

@@ -107,6 +107,8 @@ export class Cluster {
   workerSuffix = "";
   /** Whether each relay has a gateway process, or serves browsers itself. */
   hasGateways = true;
+  /** @type {string[]} The zone of each relay. */
+  zones = [];
   /** @type {Process[]} */
   #processes = [];
   /** @type {{ close(): unknown }[]} */
@@ -153,7 +155,7 @@ export class Cluster {
         gatewayPort: await this.reservePort(),
       };
       const endpoints = `127.0.0.1:${relay.port} ${await formatGateway(relay.gatewayPort)}`;
-      hosts += `relay ${endpoints} ${await this.#createNodeKey(relay.directory)}`;
+      hosts += `relay ${endpoints} ${(await this.#createNodeKey(relay.directory)).trim()} ${this.zones[index] ?? ""}\n`;
       this.relays.push(relay);
     }
     await writeFile(join(this.directory, "hosts.txt"), hosts);
@@ -273,7 +275,7 @@ export class Cluster {
   async #serveDirectory(siteDirectory) {
     const server = createServer(async (request, response) => {
       this.siteRequests.push(`${request.url} ${request.rawHeaders}`);
-      const name = request.url?.slice(1) || "index.html";
+      const name = request.url?.split("?")[0]?.slice(1) || "index.html";
       try {
         const body = await readFile(
           join(["manifest", "settings.json"].includes(name) ? this.directory : siteDirectory, name),

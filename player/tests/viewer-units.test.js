@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { CaptionTrack } from "../src/viewer/caption-track.js";
-import { parseSettings } from "../src/viewer/settings.js";
+import { findZone, parseSettings } from "../src/viewer/settings.js";
 import { ENGLISH_TEXTS, TRANSLATED_LANGUAGES } from "../src/viewer/texts.js";
 
 const CONTEXT = {
@@ -37,6 +37,14 @@ test("settings may be written as people type them", () => {
   assert.deepEqual(
     [errors, settings.logo, settings.language, settings.embedOrigins],
     [[], "https://watch.example.org/player/logo.svg", "de-AT", ["https://members.example.org"]],
+  );
+});
+
+test("the longest entry that covers the device's time zone gives its zone", () => {
+  const { settings } = parseSettings(`{"zones": {"america": "north", "America/Argentina": "south"}}`, CONTEXT);
+  assert.deepEqual(
+    ["America/Chicago", "America/Argentina/Salta", "Europe/Vienna"].map((timeZone) => findZone(settings, timeZone)),
+    ["north", "south", undefined],
   );
 });
 

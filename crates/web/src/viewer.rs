@@ -27,12 +27,17 @@ export_tunnel_methods!(Viewer);
 #[wasm_bindgen]
 impl Viewer {
     /// Starts a viewer from the text of a ticket and that of the site's manifest. Throws the name of a state if they
-    /// are unusable.
+    /// are unusable. It prefers the relays of `zone`.
     #[wasm_bindgen(constructor)]
-    pub fn new(ticket_text: &str, manifest_text: &str, has_web_transport: bool) -> Result<Self, String> {
+    pub fn new(
+        ticket_text: &str,
+        manifest_text: &str,
+        has_web_transport: bool,
+        zone: Option<String>,
+    ) -> Result<Self, String> {
         let (access, site_trust) = read_access(ticket_text, manifest_text)?;
         let mut driver = Driver::new(&access.bootstrap, has_web_transport);
-        let config = ViewerConfig { access, trust: None, zone: None, last_position: None };
+        let config = ViewerConfig { access, trust: None, zone, last_position: None };
         let mut node = ViewerNode::new(config, driver.get_now(), Entropy::from_system());
         node.require_gateways();
         Ok(Self {

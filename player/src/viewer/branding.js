@@ -1,17 +1,26 @@
 // Loads the site's settings, and gives the page the organization's name, logo, colors and language.
 
+/** @import { Settings } from "./settings.js" */
+
 import { getElement, setShown, setText } from "../dom.js";
 import { fetchFile } from "../site.js";
 import { parseSettings } from "./settings.js";
 import { ENGLISH_TEXTS, getText, setLanguage } from "./texts.js";
 
-/** Returns the settings once the page shows them. An invalid value is named in the details, and keeps its default. */
-export async function loadBranding() {
-  const { settings, errors } = parseSettings(new TextDecoder().decode(await fetchFile("settings.json")), {
+export async function loadSettings() {
+  return parseSettings(new TextDecoder().decode(await fetchFile("settings.json")), {
     siteUrl: new URL("..", import.meta.url).href,
     textIds: Object.keys(ENGLISH_TEXTS),
     isColor: (color) => CSS.supports("color", color),
   });
+}
+
+/**
+ * Shows `settings`, and names their `errors` in the details.
+ * @param {Settings} settings
+ * @param {string[]} errors
+ */
+export async function applyBranding(settings, errors) {
   for (const [name, color] of Object.entries(settings.colors)) {
     document.documentElement.style.setProperty(`--${name}`, color);
   }
@@ -30,5 +39,4 @@ export async function loadBranding() {
   errors.forEach((error) => console.error(`settings.json: ${error}`));
   setText("settings-errors", errors.map((error) => `settings.json: ${error}`).join("\n"));
   setShown("settings-errors", errors.length > 0);
-  return settings;
 }

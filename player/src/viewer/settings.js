@@ -1,4 +1,4 @@
-// The site's file `settings.json`: the organization's name, logo, colors and language, and who may embed the player.
+// The site's file `settings.json`: the organization's name, logo, colors and language, its zones, and who may embed the player.
 
 /**
  * @typedef {object} Settings
@@ -9,6 +9,7 @@
  * @property {Record<string, string>} texts
  * @property {string} renewUrl
  * @property {string[]} embedOrigins
+ * @property {Record<string, string>} zones The zone of relays for a time zone, or for a region of them.
  */
 
 const COLOR_NAMES = ["background", "text", "accent"];
@@ -53,7 +54,16 @@ function readUrl(value, protocols, baseUrl) {
  */
 export function parseSettings(text, { siteUrl, textIds, isColor }) {
   /** @type {Settings} */
-  const settings = { name: "", logo: "", language: "en", colors: {}, texts: {}, renewUrl: "", embedOrigins: [] };
+  const settings = {
+    name: "",
+    logo: "",
+    language: "en",
+    colors: {},
+    texts: {},
+    renewUrl: "",
+    embedOrigins: [],
+    zones: {},
+  };
   /** @type {string[]} */
   const errors = [];
   const collectError = (/** @type {string} */ prefix, /** @type {() => unknown} */ read) => {
@@ -78,6 +88,11 @@ export function parseSettings(text, { siteUrl, textIds, isColor }) {
     embedOrigins: (value) => {
       for (const origin of [value].flat()) {
         collectError("embedOrigins", () => settings.embedOrigins.push(readUrl(origin, ["https:", "http:"]).origin));
+      }
+    },
+    zones: (value) => {
+      for (const [timeZone, zone] of readEntries(value)) {
+        collectError(`zones.${timeZone}`, () => (settings.zones[timeZone.trim().toLowerCase()] = readString(zone)));
       }
     },
     colors: (value) => {
@@ -109,4 +124,14 @@ export function parseSettings(text, { siteUrl, textIds, isColor }) {
     }
   });
   return { settings, errors };
+}
+
+/**
+ * Returns the zone of the longest entry that covers `timeZone`, such as "America/Sao_Paulo" before "America".
+ * @param {Settings} settings
+ * @param {string} timeZone
+ */
+export function findZone({ zones }, timeZone) {
+  const parts = timeZone.toLowerCase().split("/");
+  return parts.map((_, index) => zones[parts.slice(0, index + 1).join("/")]).findLast(Boolean);
 }
