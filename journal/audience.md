@@ -22,8 +22,14 @@ which ends 16 s after the questions. The publisher has 5 Mbit/s. P1 to P5 held i
 
 | Audience | Delivered | Delay p99 | Longest join | Uplink, whole run | Received, queued, still sending |
 | --- | --- | --- | --- | --- | --- |
+| 40,000, two distributors, no questions | 100% | 326 ms | 974 ms | 404 kbit/s | |
+| The same with questions | 100% | 336 ms | 992 ms | 413 kbit/s | 155, 35,529, 5,014 |
 | 6,000, embedded distributor, no questions | 100% | 314 ms | 451 ms | 831 kbit/s | |
 | The same with questions | 100% | 312 ms | 468 ms | 864 kbit/s | 155, 742, 5,861 |
+
+The median delay of the large run was 120 ms with questions and 108 ms without, which looked like their cost. With 300 viewers, two of six seeds show the same
+step and four none, and the same two show it if questions are open and nobody asks. So the flood is not the cause; what is was not traced.
+The large run takes the simulator 13 minutes and 3.2 GB.
 
 ## Timed text
 
@@ -49,7 +55,7 @@ silently, so a SubRip file would give no caption and no error. Each block is the
 | Relays report unasked | It costs every stream, although most publishers of a large test never read it |
 | Relays answer a request that follows the stream | Chosen. A relay answers only its source, so nothing is counted twice on two paths, and no request can loop |
 
-At the end of the embedded run, the publisher counted 6,745 viewers. 6,762 had joined and 20 were removed; the totals lag by a second for each hop.
+At the end of the large run, the publisher counted 40,674 viewers, where 40,704 had joined and 37 were removed. The totals lag by a second for each hop.
 
 ## OBS over SRT
 
