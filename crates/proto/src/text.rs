@@ -46,7 +46,7 @@ pub enum Kind {
     Ticket,
     /// A [`TicketFile`](crate::TicketFile) without a secret, in format version 1. It is read and never written.
     KeylessTicket,
-    /// An [`Invite`](crate::Invite).
+    /// An [`Invite`].
     Invite,
     /// The credentials that an organization has issued.
     CredentialList,

@@ -34,6 +34,7 @@ pub fn get_recovery_marker(channel: StreamId) -> SubscriberId {
 }
 
 /// Returns the channel under which nodes store the highest incarnation of `channel` that completed its registration.
+#[cfg_attr(not(feature = "server"), expect(dead_code, reason = "only a node stores completions"))]
 pub(crate) fn get_completion_channel(channel: StreamId) -> StreamId {
     StreamId(truncate(&hash_parts("blindrelay completed incarnation", &[&channel.0])))
 }

@@ -57,6 +57,7 @@ pub(crate) fn can_write(credential: &Credential, id: StreamId) -> bool {
 }
 
 /// Returns whether the holder of `credential` may read and list the registers of `id`.
+#[cfg_attr(not(feature = "server"), expect(dead_code, reason = "only a node receives requests"))]
 pub(crate) fn can_read(credential: &Credential, id: StreamId) -> bool {
     match credential.role {
         Role::Monitor => true,
