@@ -202,3 +202,19 @@ fn batch_is_sealed_by_its_digests_once_six_links_of_a_busy_worker_have_sent_it()
         assert_eq!(shared_count, expected_shared_count, "interval_s = {interval_s}");
     }
 }
+
+#[test]
+fn busy_worker_gets_a_missing_report_without_a_ping_at_first() {
+    let batch = Batch::new([&Bytes::from(vec![1; 10_000])].into_iter(), Default::default());
+    for (interval_s, silence_ms, is_ping_expected) in [(0.02, 800, true), (0.3, 800, false), (0.3, 1300, true)] {
+        let (mut server, now) =
+            (Link { config: &VIEWER_CONFIG, ..create_link(false) }, START + Duration::from_millis(silence_ms));
+        server.update_media(now, &MediaDemand::default(), interval_s);
+        server.push_media(now, &batch, 0);
+        let datagrams = take_datagrams(&mut server, silence_ms);
+        assert_eq!(server.last_ping == now, is_ping_expected, "{interval_s} s, {silence_ms} ms");
+        let mut first_datagram = datagrams[0].clone();
+        let (_, timestamp, plaintext) = create_link(true).opener.open(&mut first_datagram).unwrap();
+        assert!(is_ping_expected || Preamble::decode(timestamp, plaintext).unwrap().0.requests_report);
+    }
+}

@@ -20,6 +20,8 @@ use crate::packet::{
 
 /// A responder pings along with its bursts after this much silence, which is more than the interval of reports.
 const RESPONDER_PING_DELAY: Duration = Duration::from_millis(700);
+/// A busy worker's bursts only request a report at first, because a ping often costs a send of its own.
+const BUSY_RESPONDER_PING_DELAY: Duration = Duration::from_millis(1200);
 /// The least times between two packets of feedback and between two pings on an overloaded path.
 const OVERLOAD_FEEDBACK_INTERVAL: Duration = Duration::from_millis(120);
 const OVERLOAD_PING_INTERVAL: Duration = Duration::from_millis(150);
@@ -206,6 +208,7 @@ impl Link {
         let padding_length = self.get_batch_shape().get_max_datagram_length();
         let requests_report = self.controller.policy().padding_rate > 0.0
             || self.controller.has_queue()
+            || (!self.is_initiator && now >= self.last_received + RESPONDER_PING_DELAY && self.saves_sends())
             || self.senders[Flow::Media as usize].get_block_count() > WINDOW_BLOCK_COUNT / 4;
         let is_overloaded = self.has_found_overload();
         let has_urgent_control =
@@ -315,7 +318,8 @@ impl Link {
             min_interval = min_interval.max(self.get_narrow_ping_interval());
         }
         if !self.is_initiator {
-            let time = (self.last_received + RESPONDER_PING_DELAY).max(self.last_ping + min_interval * 2);
+            let delay = if is_sending && self.saves_sends() { BUSY_RESPONDER_PING_DELAY } else { RESPONDER_PING_DELAY };
+            let time = (self.last_received + delay).max(self.last_ping + min_interval * 2);
             return if is_sending { time } else { Instant::MAX };
         }
         // The interval grows with the queue and the silence, so a congested path or a dead peer gets few pings.
