@@ -174,7 +174,7 @@ impl Capacity {
             },
             send_interval: endpoint.get_send_interval(),
             lateness: period.lateness,
-            has_handshake_backlog: endpoint.has_handshake_backlog(now),
+            has_handshake_backlog: endpoint.has_handshake_backlog(now) && !endpoint.can_defer_handshakes(now),
             viewer_rates: endpoint.get_viewer_rates(),
             egress_share: endpoint.get_egress_limit().map_or(0.0, |limit| limited_rate / limit),
             base_egress_share: endpoint.get_base_egress_share(),

@@ -15,6 +15,8 @@ use crate::capacity::{AdmissionState, PeerLoad, Plan};
 
 /// The handshakes that one turn runs, about 0.3 ms of work, before the worker looks for other work again.
 const TURN_HANDSHAKE_COUNT: usize = 4;
+/// While batches are later than this, as after a keyframe, joiners wait for a moment.
+const MAX_TOLERATED_LATENESS: Duration = Duration::from_millis(30);
 /// A worker is **behind** if its batches are late, or datagrams have been unread for this long. Its viewers then ping, which
 /// makes it later still. So its handshakes are further apart by this factor, and by at least this interval.
 const MAX_INPUT_BACKLOG: Duration = Duration::from_millis(100);
@@ -53,6 +55,11 @@ impl RelayNode {
         let handshake_count = match self.get_work_time() {
             time if !self.small_streams.has_unread_input() && time.is_none_or(|time| time > now.instant) => {
                 TURN_HANDSHAKE_COUNT
+            }
+            _ if self.capacity.load_meter.lateness > MAX_TOLERATED_LATENESS
+                && self.endpoint.can_defer_handshakes(now.instant) =>
+            {
+                return;
             }
             _ if now.instant >= self.last_handshake + interval => 1,
             _ => return,

@@ -118,6 +118,11 @@ impl Endpoint {
         self.responder.as_ref().is_some_and(|responder| responder.has_viewer_backlog(now))
     }
 
+    /// Returns whether the waiting handshakes may yield to media: all are of joining viewers, and none has waited long.
+    pub fn can_defer_handshakes(&self, now: Instant) -> bool {
+        self.responder.as_ref().is_none_or(|responder| responder.can_defer_initiations(now))
+    }
+
     /// Runs the next waiting handshake. If it has a [request](Self::connect_with_request), the response carries what
     /// `answer_request` returns for that, up to [`MAX_ANSWER_LENGTH`](crate::MAX_ANSWER_LENGTH) bytes.
     ///

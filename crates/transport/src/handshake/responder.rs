@@ -208,10 +208,18 @@ impl Responder {
             return Err(DropReason::HandshakeRateExceeded);
         }
         self.responses.insert(key, ResponseState::Pending { copy_count: 1, max_response_length });
-        let Initiation { initiator_id, is_viewer, is_remote, noise_message, .. } = initiation;
-        let noise_message = noise_message.to_vec();
+        let Initiation { initiator_id, is_viewer, is_remote, noise_message, resumption, .. } = initiation;
+        let (noise_message, is_resuming) = (noise_message.to_vec(), resumption.is_some());
         self.queue.push(
-            QueuedInitiation { key, arrival: now, initiator_id, is_remote, noise_message, max_response_length },
+            QueuedInitiation {
+                key,
+                arrival: now,
+                initiator_id,
+                is_remote,
+                is_resuming,
+                noise_message,
+                max_response_length,
+            },
             is_viewer,
         );
         Ok(Verdict::Queued)
@@ -229,6 +237,10 @@ impl Responder {
     /// Returns whether a viewer's initiation has waited for `BUSY_QUEUE_DELAY`.
     pub fn has_viewer_backlog(&self, now: Instant) -> bool {
         self.queue.get_delay(now, true) >= BUSY_QUEUE_DELAY
+    }
+
+    pub fn can_defer_initiations(&self, now: Instant) -> bool {
+        self.queue.is_deferrable(now)
     }
 
     /// Drops the initiations that have waited too long, and returns their number. A repeated one is queued again.
