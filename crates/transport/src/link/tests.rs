@@ -218,3 +218,25 @@ fn busy_worker_gets_a_missing_report_without_a_ping_at_first() {
         assert!(is_ping_expected || Preamble::decode(timestamp, plaintext).unwrap().0.requests_report);
     }
 }
+
+#[test]
+fn call_with_long_bundles_reports_along_with_its_media() {
+    const CALL_CONFIG: LinkConfig = LinkConfig { is_interactive: true, ..LinkConfig::DEFAULT };
+    let batch = Batch::new([&Bytes::from(vec![1; 5000])].into_iter(), Default::default());
+    let mut links = [true, false].map(|is_initiator| Link { config: &CALL_CONFIG, ..create_link(is_initiator) });
+    links[1].authorize(ReceiveLimits::LARGE);
+    let mut sends_without_media = Vec::new();
+    for (time_ms, index) in (0..2900).flat_map(|time_ms| [(time_ms, 0), (time_ms, 1)]) {
+        let has_media = time_ms % 140 == 50 * index as u64;
+        if has_media {
+            links[index].push_media(START + Duration::from_millis(time_ms), &batch, 0);
+        }
+        let datagrams = take_datagrams(&mut links[index], time_ms);
+        if !has_media && !datagrams.is_empty() && time_ms > 500 {
+            sends_without_media.push((time_ms, index));
+        }
+        receive_datagrams(&mut links[1 - index], time_ms, datagrams);
+    }
+    assert_eq!(sends_without_media, []);
+    assert!(links.iter().all(|link| link.last_feedback > START + Duration::from_millis(2300)));
+}

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 use blindrelay_crypto::PayloadDigest;
@@ -36,6 +37,8 @@ pub(super) const MAX_FEEDBACK_COPY_COUNT: u8 = 4;
 const FEEDBACK_REFRESH_INTERVAL: Duration = Duration::from_millis(700);
 /// It exceeds the usual interval of audio packets.
 const AUDIO_FEEDBACK_LEAD: Duration = Duration::from_millis(65);
+/// The times between the bundles that a busy relay asks of a call.
+const LONG_BUNDLE_GAPS: Range<Duration> = AUDIO_FEEDBACK_LEAD..MAX_SEND_INTERVAL;
 /// Nothing acknowledges a close, so it is sent this many times.
 const CLOSE_COPY_COUNT: usize = 3;
 const MAX_SIGNAL_LENGTH: usize = 16;
@@ -160,6 +163,7 @@ impl Link {
             || self.get_feedback_time() <= now + self.get_feedback_lead(is_sending)
             || (is_sending && self.controller.is_audio_call(self.config) && self.receiving_flows.contains(Flow::Media))
             || (self.feedback_deadline != Instant::MAX && (has_control || (is_sending && self.saves_sends())))
+            || (is_sending && self.is_report_due_before_next_burst(now))
             || (is_sending && now >= self.last_feedback + FEEDBACK_REFRESH_INTERVAL);
         let has_ended = self.get_end_time() <= now || self.sealer.is_exhausted();
         let mut signals = [None; CLOSE_COPY_COUNT];
@@ -292,6 +296,16 @@ impl Link {
     /// Returns how much earlier feedback is sent if the link `is_sending`, because a call's audio saves it a packet.
     fn get_feedback_lead(&self, is_sending: bool) -> Duration {
         if is_sending && self.controller.is_audio_call(self.config) { AUDIO_FEEDBACK_LEAD } else { Duration::ZERO }
+    }
+
+    /// Returns whether a call with long bundles reports with the present burst, which saves a send before the next one.
+    fn is_report_due_before_next_burst(&self, now: Instant) -> bool {
+        let gap = now - self.last_request;
+        self.config.is_interactive
+            && LONG_BUNDLE_GAPS.contains(&gap)
+            && self.feedback_deadline <= now + gap + gap / 4
+            && !self.may_be_narrow_call()
+            && !self.is_overloaded()
     }
 
     fn get_skip_time(&self) -> Instant {
