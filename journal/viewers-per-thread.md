@@ -56,6 +56,25 @@ Only viewers do now: a publisher gains nothing, and the shift of its timing made
 Another shifted seed exposed a real fault. The older of two copies of a hello could arrive last and take the reply to a relay that the viewer had left, which then
 waited 6 s. The reply now takes both routes.
 
+## What ends `capacity-lossy`
+
+On the Zen 3 guest, `973e4595` failed all three runs with 4,200 viewers in the same way. The thread was 80 to 85% busy in the steady state, and full for the last seconds of the ramp.
+Batches were late then, which took the worst links' p99 to 539–597 ms against a bound of 500, and the admission controller withheld video for 5 s. Joins had room: their p99 was 428–669 ms against 1,000.
+With 5,000 the steady state alone did not fit the controller's 88%. So the bound that fails is delay, and its cause is CPU time, with the ramp's limit about 15% below the steady one.
+
+| Change | By itself | Kept |
+| --- | --- | --- |
+| [A shared digest](shared-digest-cipher.md) in place of POLYVAL | With AVX2, sealing fell from 19.7% of the thread to 12.4%, plus up to 1.6% for SHA-256 (one profile each, 1,800 viewers on Zen 5) | Yes |
+| A backlog's batches stay for 0.5 s instead of 30 ms | 6,471 to 5,655 batches made in a simulated run of 300 viewers | Yes |
+| A busy worker requests a report before it pings | 5.23 to 5.10 sends, and 3.42 to 3.23 received datagrams, a viewer-second (simulated) | Yes |
+| Joiners wait for up to 400 ms while batches are 30 ms late | The worst links' p99 fell in six of six simulated pairs at the limit, by 2 to 184 ms, and the joins' rose by up to 302 ms. No verdict changed. The report's change was in the same build | Yes |
+| A busy call reports along with a bundle | 13.1 to 11.9 sends a second for each party (simulated) | Yes |
+| Encrypting straight from the shared symbol, without the copy | 2 to 4% (estimated from the profile) | Not built |
+| Serving the links with the least slack first | Clean and lossy links are within 60 ms of each other at p99 (computed), so it would mostly move the lateness | Not built |
+
+Sends do not fall much further. Of 5.1 a second, about 3.6 are batches, 0.5 the second parts of keyframes and 0.55 repairs, and 195 kB need 3 sends in any case. A join has 17 more, which answer
+about a dozen separate events: the hello, the publisher's reply, the pacer's releases and the repairs of the backlog.
+
 ## The send interval's control
 
 On real processes, a fixed 300 ms did better than the control in two pairs of runs near the limit, but the host's speed changed by a quarter between runs.
