@@ -72,6 +72,9 @@ With 5,000 the steady state alone did not fit the controller's 88%. So the bound
 | Encrypting straight from the shared symbol, without the copy | 2 to 4% (estimated from the profile) | Not built |
 | Serving the links with the least slack first | Clean and lossy links are within 60 ms of each other at p99 (computed), so it would mostly move the lateness | Not built |
 
+With these changes, an overloaded relay's video no longer dips in the simulated test of `load.rs` that was expected to fail: in none of 30 seeds, against one of six before. Its slowest join
+takes about 300 ms longer.
+
 Sends do not fall much further. Of 5.1 a second, about 3.6 are batches, 0.5 the second parts of keyframes and 0.55 repairs, and 195 kB need 3 sends in any case. A join has 17 more, which answer
 about a dozen separate events: the hello, the publisher's reply, the pacer's releases and the repairs of the backlog.
 

@@ -290,7 +290,6 @@ fn busy_relay_resumes_video_within_3_s_of_a_pause() {
 
 /// The thread has time for the video of about 350 viewers, or for the audio of 1,200. Each keyframe keeps it busy for a second.
 #[test]
-#[should_panic(expected = "viewers have video")]
 fn full_relay_gives_everyone_audio_and_keeps_its_video_through_keyframes() {
     let calls = "media.c = { audio_kbps = 32, video_kbps = 600 }
         calls = { count = 12, media = 'c', video_share = 0.5, ramp_s = 15, mean_duration_s = 300 }";
