@@ -10,9 +10,9 @@ was not accepted before.
 
 Cost: `TunnelAction::Open` has another type. No format changes.
 
-Still open, with no fix tried: an entry without a pin remains a separate attempt, because a browser checks either hashes or authorities. If it precedes or
-follows a pin of the same URL, and the first of the two fails, each relay still costs a penalty.
+An entry without a pin remains a separate attempt, because a browser checks either hashes or authorities. The kind of entry that opened last
+is now tried first at every node, so only the handshakes before the first success can fail for this reason.
 
 Tests: `one_attempt_has_all_pins_of_its_url_and_no_others`, `second_pin_of_a_gateway_is_accepted_without_a_certificate_warning`, and
 "a gateway's second pin costs no failed handshake" in `player/tests/handshakes.test.js`.
-Expected to fail: `unusable_entry_without_a_pin_costs_one_failed_handshake_for_all_relays`.
+For entries without a pin: `unusable_entry_without_a_pin_costs_one_failed_handshake_for_all_relays`.

@@ -108,6 +108,8 @@ struct DirectoryEntry {
 struct Route {
     web_transport: Slot,
     web_socket: Slot,
+    /// The target of the latest WebTransport handshake.
+    web_transport_target: Option<GatewayTarget>,
     /// The newest datagram that no WebSocket has carried. A tunnel starts with it, which saves a retry interval.
     pending_datagram: Vec<u8>,
     last_used: Instant,
@@ -136,6 +138,9 @@ pub struct TunnelRouter {
     fallbacks: [Fallback; 2],
     /// Each roster node's own silence over UDP, by node index. The answers of a minority do not end the group's fallback.
     roster_fallbacks: Vec<Fallback>,
+    /// Whether the latest WebTransport session had pins. Nodes are set up alike, and a browser penalizes each failed
+    /// handshake, so targets of that kind go first.
+    prefers_pins: Option<bool>,
     next_id: u32,
     actions: VecDeque<TunnelAction>,
     entropy: Entropy,
@@ -155,6 +160,7 @@ impl TunnelRouter {
             routes: BTreeMap::new(),
             fallbacks: Default::default(),
             roster_fallbacks: Vec::new(),
+            prefers_pins: None,
             next_id: 0,
             actions: VecDeque::new(),
             entropy,
@@ -246,6 +252,7 @@ impl TunnelRouter {
         let datagram = std::mem::take(&mut route.pending_datagram);
         if carrier == Carrier::WebTransport {
             self.fallbacks[self.get_group_index(address)].record_answer(now);
+            self.prefer_opened_target(address);
         }
         // A WebSocket that opens after the fallback has ended would draw the node's link away from a better carrier.
         if !datagram.is_empty() && self.get_carrier(address) == carrier {
@@ -341,6 +348,24 @@ impl TunnelRouter {
         gateways.iter().filter(move |gateway| Carrier::of_gateway(gateway) == Some(carrier))
     }
 
+    /// Returns the targets at `address` in the order in which they are tried.
+    fn list_targets(&self, address: SocketAddr, carrier: Carrier) -> Vec<GatewayTarget> {
+        let mut targets = merge_pins(self.list_gateways(address, carrier));
+        let prefers_pins = self.prefers_pins.filter(|_| carrier == Carrier::WebTransport);
+        targets.sort_by_key(|target| prefers_pins == Some(target.certificate_hashes.is_empty()));
+        targets
+    }
+
+    /// Records the kind of the WebTransport target that has opened at `address`, and keeps that node at this target.
+    fn prefer_opened_target(&mut self, address: SocketAddr) {
+        let Some(target) = self.routes.get_mut(&address).and_then(|route| route.web_transport_target.take()) else {
+            return;
+        };
+        self.prefers_pins = Some(!target.certificate_hashes.is_empty());
+        let index = self.list_targets(address, Carrier::WebTransport).iter().position(|other| *other == target);
+        self.routes.entry(address).and_modify(|route| route.web_transport.set_gateway_index(index.unwrap_or(0)));
+    }
+
     fn find_tunnel(&mut self, tunnel: TunnelId) -> Option<(SocketAddr, &mut Route, Carrier)> {
         let address = self.find_tunnel_address(tunnel)?;
         let route = self.routes.get_mut(&address)?;
@@ -385,6 +410,7 @@ impl TunnelRouter {
             self.routes.entry(address).or_insert_with(|| Route {
                 web_transport: Slot::new(),
                 web_socket: Slot::new(),
+                web_transport_target: None,
                 pending_datagram: Vec::new(),
                 last_used: now,
             });
@@ -431,13 +457,18 @@ impl TunnelRouter {
             return;
         }
         let gateway_index = slot.gateway_index();
-        let gateways = merge_pins(self.list_gateways(address, carrier));
+        let gateways = self.list_targets(address, carrier);
         let Some(gateway) = gateway_index.checked_rem(gateways.len()).map(|index| gateways[index].clone()) else {
             return;
         };
         let tunnel = TunnelId(self.next_id);
         self.next_id = self.next_id.wrapping_add(1);
-        self.routes.entry(address).and_modify(|route| route.get_slot(carrier).start_connecting(now, tunnel));
+        self.routes.entry(address).and_modify(|route| {
+            route.get_slot(carrier).start_connecting(now, tunnel);
+            if carrier == Carrier::WebTransport {
+                route.web_transport_target = Some(gateway.clone());
+            }
+        });
         self.actions.push_back(TunnelAction::Open { tunnel, gateway, node_address: address });
     }
 

@@ -46,6 +46,10 @@ impl Slot {
         self.gateway_index
     }
 
+    pub fn set_gateway_index(&mut self, index: usize) {
+        self.gateway_index = index;
+    }
+
     pub fn is_connecting(&self) -> bool {
         matches!(self.state, State::Connecting { .. })
     }

@@ -262,7 +262,6 @@ fn one_attempt_has_all_pins_of_its_url_and_no_others() {
 }
 
 #[test]
-#[should_panic(expected = "each relay costs a failed handshake")]
 fn unusable_entry_without_a_pin_costs_one_failed_handshake_for_all_relays() {
     let create_relay = |host| BootstrapRelay {
         contact: Contact { address: get_address(host), key: ExchangeKey([host; 32]) },
