@@ -45,6 +45,7 @@ The planned language tag was dropped: no client had a use for it, and a value ca
 
 `fasrt` parses WebVTT, because it follows the standard's algorithm and has its character references. That algorithm skips malformed cues
 silently, so a SubRip file would give no caption and no error. Each block is therefore parsed alone, which also suits a pipe.
+Random edits of valid files found that it overflows on hours of 13 digits and more, so times are limited first; 6.7 million further inputs caused no panic.
 
 ## Totals
 

@@ -11,6 +11,8 @@ use fasrt::vtt::{Block, Parser};
 const TIMING_ARROW: &str = "-->";
 /// A block with more bytes is refused. Markup can make a valid cue much longer than its text.
 const MAX_BLOCK_LENGTH: usize = 64 * 1024;
+/// It admits Unix times. The parser accepts hours whose conversion overflows.
+const MAX_HOURS: u64 = 1_000_000;
 
 /// A cue without its markup and settings.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -76,7 +78,11 @@ impl CueReader {
         let Some(Ok(Block::Cue(cue))) = Parser::new(&file).next() else {
             return Err(create_error("expected WebVTT times such as `00:01:02.500 --> 00:01:05.000`".to_owned()));
         };
-        let (start, end) = (cue.header_ref().start().to_duration(), cue.header_ref().end().to_duration());
+        let timestamps = [cue.header_ref().start(), cue.header_ref().end()];
+        if timestamps.iter().any(|timestamp| timestamp.hours().as_u64() > MAX_HOURS) {
+            return Err(create_error(format!("a time of the cue exceeds {MAX_HOURS} hours")));
+        }
+        let [start, end] = timestamps.map(|timestamp| timestamp.to_duration());
         let mut text = String::new();
         for token in CueParser::new(cue.body()) {
             if let CueToken::Text(part) = token {
@@ -132,6 +138,7 @@ mod tests {
             ("00:01.000 --> 00:02.000\nFirst\n\nSecond", "line 6: this text belongs to no cue"),
             ("00:01.000 -> 00:02.000\nShort arrow", "line 3: this text belongs to no cue"),
             ("00:03.000 --> 00:02.000\nReversed", "line 3: the cue ends before it starts"),
+            ("00:01.000 --> 9999999999999999991:00:04.500\nEndless", "line 3: a time of the cue exceeds"),
             (&long_cue, "line 3: the cue has more than 300 characters"),
         ] {
             let message = parse_cues(&format!("WEBVTT\n\n{block}")).unwrap_err().to_string();
