@@ -26,7 +26,61 @@ const PRESENTATION_UNIT_US: u64 = 2500;
 const MARK_FLAG: usize = 1;
 const TIME_FLAG: usize = 2;
 const KEYFRAME_FLAG: usize = 4;
-const FLAG_COUNT: u32 = 3;
+/// With `TIME_FLAG` the packet states the sender's template, and without it the template describes the packet.
+const TEMPLATE_FLAG: usize = 8;
+/// The sender has its peer's template.
+const ACKNOWLEDGEMENT_FLAG: usize = 16;
+const FLAG_COUNT: u32 = 5;
+
+/// The descriptions of a constant encoder's frames. It never changes within a session, so no loss can make it outdated.
+struct AudioTemplate {
+    codec_parameters: Bytes,
+    /// The presentation time of the counter 0, and that between two counters. Both wrap.
+    origin_us: u64,
+    step_us: u64,
+}
+
+impl AudioTemplate {
+    /// Returns the template of the `first` frame, which has `counter`, and of the `second`, if both have a time.
+    fn new(counter: u64, first: &FrameDescription, second: &FrameDescription) -> Option<Self> {
+        let step_us = second.presentation_time_us?.wrapping_sub(first.presentation_time_us?);
+        let origin_us = first.presentation_time_us?.wrapping_sub(counter.wrapping_mul(step_us));
+        Some(Self { codec_parameters: Bytes::copy_from_slice(&first.codec_parameters), origin_us, step_us })
+    }
+
+    fn describe_frame(&self, counter: u64) -> FrameDescription {
+        let time_us = self.origin_us.wrapping_add(counter.wrapping_mul(self.step_us));
+        FrameDescription { presentation_time_us: Some(time_us), codec_parameters: self.codec_parameters.clone() }
+    }
+}
+
+/// The templates of both directions of a session.
+#[derive(Default)]
+pub struct AudioTemplates {
+    /// From the first packet of several frames.
+    own: Option<AudioTemplate>,
+    peer: Option<AudioTemplate>,
+    /// Whether the peer's newest packet has acknowledged `own`.
+    is_acknowledged: bool,
+}
+
+impl AudioTemplates {
+    /// Returns the template flags of a packet whose `frames` begin with `first_counter`.
+    fn select_flags(&mut self, first_counter: u64, frames: &[OutgoingFrame]) -> usize {
+        if let (None, [first, second, ..]) = (&self.own, frames) {
+            self.own = AudioTemplate::new(first_counter, &first.description, &second.description);
+        }
+        let is_match = self.own.as_ref().is_some_and(|template| {
+            (first_counter..).zip(frames).all(|(counter, frame)| template.describe_frame(counter) == frame.description)
+        });
+        let flags = match is_match {
+            true if self.is_acknowledged => TEMPLATE_FLAG,
+            true if frames.len() > 1 => TEMPLATE_FLAG | TIME_FLAG,
+            _ => usize::from(frames[0].description.presentation_time_us.is_some()) * TIME_FLAG,
+        };
+        flags | (usize::from(self.peer.is_some()) * ACKNOWLEDGEMENT_FLAG)
+    }
+}
 
 /// The frames that wait for their seal.
 pub struct OpenAudioPacket {
@@ -86,14 +140,16 @@ impl OpenAudioPacket {
         self.frames.push(frame);
     }
 
-    /// Returns the plaintext of a packet that is sealed at `now`.
-    pub fn encode(&self, now: Instant, trailer: Trailer) -> Vec<u8> {
+    /// Returns the plaintext of a packet that is sealed at `now`, and whose frames begin with `first_counter`.
+    pub fn encode(&self, now: Instant, trailer: Trailer, first_counter: u64, templates: &mut AudioTemplates) -> Vec<u8> {
         let (first, mark) = (&self.frames[0], trailer.encode_mark());
-        let (slot_length, parameters) = (get_slot_length(first), &first.description.codec_parameters);
+        let (slot_length, template_flags) = (get_slot_length(first), templates.select_flags(first_counter, &self.frames));
+        let is_implied = template_flags & (TEMPLATE_FLAG | TIME_FLAG) == TEMPLATE_FLAG;
+        let parameters = if is_implied { &[][..] } else { &first.description.codec_parameters };
         let add_bit = |bits: u8, frame: &OutgoingFrame| bits << 1 | u8::from(frame.frame.payload.len() < slot_length);
         let flags = parameters.len() << FLAG_COUNT
             | (usize::from(first.frame.is_keyframe) * KEYFRAME_FLAG)
-            | (usize::from(first.description.presentation_time_us.is_some()) * TIME_FLAG)
+            | template_flags
             | (usize::from(!mark.is_empty()) * MARK_FLAG);
         // The echo of an earlier timestamp is true as well. 0 stays the absence of an echo.
         let echo = match trailer.echo_offset_ms.div_euclid(ECHO_UNIT_MS) + 1 {
@@ -106,7 +162,7 @@ impl OpenAudioPacket {
         plaintext.extend(mark);
         plaintext.extend_from_slice(parameters);
         let mut previous_us = 0;
-        for time_us in self.frames.iter().filter_map(|frame| frame.description.presentation_time_us) {
+        for time_us in self.frames.iter().filter_map(|frame| frame.description.presentation_time_us.filter(|_| !is_implied)) {
             plaintext.extend(encode_time(time_us.wrapping_sub(std::mem::replace(&mut previous_us, time_us))));
         }
         plaintext.reserve_exact(self.frames.len() * slot_length);
@@ -130,7 +186,8 @@ pub struct AudioPacket {
 }
 
 impl AudioPacket {
-    pub fn decode(plaintext: &Bytes) -> Option<Self> {
+    /// Returns the packet whose last frame has `counter`. A restored memory snapshot may lack the template that it needs.
+    pub fn decode(plaintext: &Bytes, counter: u64, templates: &mut AudioTemplates) -> Option<Self> {
         let ((short_bits, flags, echo, age), bytes) = codec::decode_prefix::<(u8, usize, i32, u16)>(plaintext).ok()?;
         let frame_count = short_bits.checked_ilog2().filter(|count| *count > 0)? as usize;
         let echo_offset_ms = i64::from(echo) * ECHO_UNIT_MS;
@@ -147,16 +204,27 @@ impl AudioPacket {
             *time_us = Some(previous_us);
         }
         let slot_length = bytes.len() / frame_count;
+        let first_counter = counter.checked_sub(frame_count as u64 - 1)?;
+        let is_implied = flags & (TEMPLATE_FLAG | TIME_FLAG) == TEMPLATE_FLAG;
         let decode_frame = |index: usize| {
             let slot = &bytes[index * slot_length..][..slot_length];
             let length =
                 if short_bits >> index & 1 == 0 { slot_length } else { slot.iter().rposition(|byte| *byte != 0)? };
             let payload = plaintext.slice_ref(&slot[..length]);
             let frame = Frame { track: Track::Audio, is_keyframe: flags & KEYFRAME_FLAG != 0, payload };
+            if is_implied {
+                return Some((frame, templates.peer.as_ref()?.describe_frame(first_counter + index as u64)));
+            }
             let codec_parameters = plaintext.slice_ref(parameters);
             Some((frame, FrameDescription { presentation_time_us: times_us[index], codec_parameters }))
         };
-        let frames = (0..frame_count).map(decode_frame).collect::<Option<_>>()?;
+        let frames: Vec<_> = (0..frame_count).map(decode_frame).collect::<Option<_>>()?;
+        templates.is_acknowledged = flags & ACKNOWLEDGEMENT_FLAG != 0;
+        if let (None, [(_, first), (_, second), ..]) = (&templates.peer, &frames[..])
+            && flags & TEMPLATE_FLAG != 0
+        {
+            templates.peer = AudioTemplate::new(first_counter, first, second);
+        }
         let age = Duration::from_millis(u64::from(age) * AGE_UNIT_MS);
         (!trailer.is_segment).then_some(Self { frames, trailer, age })
     }
@@ -187,7 +255,8 @@ mod tests {
             for (echo_offset_ms, expected_ms) in [(0, 0), (1, 16), (-1, 16), (-17, -16), (100, 112)] {
                 let open = create_packet(&payloads, times_us);
                 let trailer = Trailer { echo_offset_ms, segment_count: 70, is_segment: false, reliable_count: 3 };
-                let packet = AudioPacket::decode(&open.encode(Instant::from_micros(20_000), trailer).into()).unwrap();
+                let plaintext = open.encode(Instant::from_micros(20_000), trailer, 0, &mut AudioTemplates::default());
+                let packet = AudioPacket::decode(&plaintext.into(), 6, &mut AudioTemplates::default()).unwrap();
                 assert_eq!(
                     packet.frames,
                     Vec::from_iter(open.frames.into_iter().map(|sent| (sent.frame, sent.description)))
@@ -204,13 +273,34 @@ mod tests {
     fn length_does_not_depend_on_the_payloads() {
         for payloads in [[&b""[..], b""], [b"abcd", b"abcd"], [b"abc", b"abcd"]] {
             let packet = create_packet(&payloads, &[60_000_000, 60_020_000]);
-            assert_eq!(packet.encode(Instant::ZERO, Trailer::default()).len(), 12 + 2 * 4);
+            assert_eq!(packet.encode(Instant::ZERO, Trailer::default(), 0, &mut AudioTemplates::default()).len(), 13 + 2 * 4);
         }
     }
 
     #[test]
+    fn descriptions_are_left_out_while_they_match_an_acknowledged_template() {
+        let [mut own, mut peer] = [(); 2].map(|()| AudioTemplates::default());
+        let send_packet = |sender: &mut _, receiver: &mut _, first_counter: u64, first_time_us: u64| {
+            let open = create_packet(&[b"abcd", b"abcd"], &[first_time_us, first_time_us + 20_000]);
+            let plaintext = Bytes::from(open.encode(Instant::ZERO, Trailer::default(), first_counter, sender));
+            let frames = AudioPacket::decode(&plaintext, first_counter + 1, receiver).unwrap().frames;
+            assert_eq!(frames, Vec::from_iter(open.frames.into_iter().map(|sent| (sent.frame, sent.description))));
+            plaintext.len() - 2 * 4
+        };
+        // The first packet is lost, and the second does not match the template.
+        assert_eq!(send_packet(&mut own, &mut AudioTemplates::default(), 0, 7), 11);
+        send_packet(&mut own, &mut peer, 2, 9);
+        send_packet(&mut peer, &mut own, 0, 0);
+        assert!(send_packet(&mut own, &mut peer, 4, 80_007) > 4);
+        send_packet(&mut peer, &mut own, 2, 40_000);
+        assert_eq!(send_packet(&mut own, &mut peer, 6, 120_007), 4);
+        assert!(send_packet(&mut own, &mut peer, 9, 160_007) > 4);
+    }
+
+    #[test]
     fn truncated_header_is_malformed() {
-        let plaintext = Bytes::from(create_packet(&[b"a", b"b"], &[7, 8]).encode(Instant::ZERO, Trailer::default()));
-        assert!((0..plaintext.len() - 7).all(|length| AudioPacket::decode(&plaintext.slice(..length)).is_none()));
+        let templates = &mut AudioTemplates::default();
+        let plaintext = Bytes::from(create_packet(&[b"a", b"b"], &[7, 8]).encode(Instant::ZERO, Trailer::default(), 0, templates));
+        assert!((0..plaintext.len() - 7).all(|length| AudioPacket::decode(&plaintext.slice(..length), 1, templates).is_none()));
     }
 }

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use zeroize::Zeroizing;
 
 use crate::anchor::Anchor;
-use crate::audio_packet::AudioPacket;
+use crate::audio_packet::{AudioPacket, AudioTemplates};
 use crate::audit::Auditor;
 use crate::epoch::{Epoch, split_key_id};
 use crate::frame::{Frame, Position, ReceivedFrame};
@@ -54,6 +54,8 @@ pub struct FrameOpener {
     /// Those of the last accepted frame.
     pub trailer: Trailer,
     pub age: Duration,
+    /// Those of a call.
+    pub audio_templates: AudioTemplates,
     pub extensions: Option<Bytes>,
     /// An earlier run may have accepted the frames with a lower timestamp.
     pub first_timestamp_ms: u64,
@@ -82,6 +84,7 @@ impl FrameOpener {
             newest_timestamp_ms: None,
             trailer: Trailer::default(),
             age: Duration::ZERO,
+            audio_templates: AudioTemplates::default(),
             extensions: None,
             first_timestamp_ms: 0,
             resumed_at: None,
@@ -220,7 +223,7 @@ impl FrameOpener {
         }
         let (counter, plaintext) = self.decrypt_frame(header, ciphertext)?;
         let AudioPacket { frames, trailer, age } =
-            AudioPacket::decode(&plaintext.into()).ok_or(OpenError::Malformed)?;
+            AudioPacket::decode(&plaintext.into(), counter, &mut self.audio_templates).ok_or(OpenError::Malformed)?;
         let first_counter =
             counter.checked_sub(frames.len() as u64 - 1).filter(|first| Some(*first) > self.last_counter);
         let first_counter = first_counter.ok_or(OpenError::Malformed)?;

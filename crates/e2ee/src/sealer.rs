@@ -12,7 +12,7 @@ use blindrelay_sframe::SealingKey;
 use bytes::Bytes;
 use zeroize::Zeroizing;
 
-use crate::audio_packet::OpenAudioPacket;
+use crate::audio_packet::{AudioTemplates, OpenAudioPacket};
 use crate::audit::{Auditor, Fingerprint, SealRecord, compute_fingerprint};
 use crate::epoch::Epoch;
 use crate::frame::{Frame, OutgoingFrame, SealError};
@@ -150,11 +150,11 @@ impl FrameSealer {
     }
 
     /// Seals `packet` into the open bundle, even a full one. Each of its frames takes a counter, and it has the last.
-    pub fn seal_audio_packet(&mut self, now: Instant, packet: &OpenAudioPacket) -> Result<u64, SealError> {
-        if let Some(active) = &mut self.active {
-            active.key.skip_counters(packet.get_frame_count() - 1);
-        }
-        self.plaintext = Zeroizing::new(packet.encode(now, self.trailer));
+    pub fn seal_audio_packet(&mut self, now: Instant, packet: &OpenAudioPacket, templates: &mut AudioTemplates) -> Result<u64, SealError> {
+        let key = &mut self.active.as_mut().ok_or(SealError::Paused)?.key;
+        let first_counter = key.next_counter().ok_or(SealError::Paused)?;
+        key.skip_counters(packet.get_frame_count() - 1);
+        self.plaintext = Zeroizing::new(packet.encode(now, self.trailer, first_counter, templates));
         self.seal_plaintext(now, FrameHeader::new(Track::Audio, false, self.get_timestamp_ms(now)))
     }
 

@@ -80,6 +80,11 @@ impl SealingKey {
         self.cipher = Cipher::new(material);
     }
 
+    /// Returns the counter of the next frame, unless the counters are used up.
+    pub fn next_counter(&self) -> Option<u64> {
+        self.next_counter
+    }
+
     /// Leaves the next `count` counters unused.
     pub fn skip_counters(&mut self, count: u64) {
         self.next_counter = self.next_counter.and_then(|counter| counter.checked_add(count));

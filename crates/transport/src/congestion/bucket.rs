@@ -54,6 +54,10 @@ const TRAIN_WINDOW_S: f64 = 4.0;
 const NARROW_RATIO: f64 = 1.5;
 /// For this long a new feed is tested like a probe, because its layer is as unproven.
 const START_DURATION: Duration = Duration::from_secs(1);
+/// A token bucket passes a probe's trains at any rate, and the audio then waits behind all of the excess. So up to the second
+/// multiple of the last limit, a cautious probe exceeds what arrives by at most the first.
+const MAX_PROBE_EXCESS: f64 = 1.25;
+const MAX_CAUTIOUS_RATIO: f64 = 3.0;
 /// The rate stops counting as measured when it has grown to this multiple of the last bottleneck.
 const MAX_MEASURED_RATIO: f64 = 2.0;
 
@@ -89,6 +93,8 @@ pub struct Input<'a> {
     /// The wire rates of the present layer and of the probed one.
     pub demand: f64,
     pub probe_demand: Option<f64>,
+    /// Whether a probe grows slowly near the last limit, because its queue would delay a call or a whole audience.
+    pub is_cautious: bool,
 }
 
 impl Input<'_> {
@@ -130,6 +136,8 @@ pub struct BucketFit {
     has_policer: bool,
     /// What passed at the last decrease, if that was an overflow with fast trains. Otherwise `MAX_RATE`.
     policed_rate: f64,
+    /// What arrived at the last decrease, or the first rate of a lowered feed. It is 0 once the rate has left that behind.
+    limit_rate: f64,
 }
 
 impl BucketFit {
@@ -152,6 +160,7 @@ impl BucketFit {
             unproven_length: 0.0,
             has_policer: false,
             policed_rate: MAX_RATE,
+            limit_rate: 0.0,
         }
     }
 
@@ -244,7 +253,7 @@ impl BucketFit {
         self.start_end = now + START_DURATION;
         if is_lowered {
             self.rate = self.rate.min(demand * MAX_HEADROOM).max(MIN_RATE);
-            self.assumed_rate = self.rate;
+            (self.assumed_rate, self.limit_rate) = (self.rate, self.rate);
         } else if self.has_no_limit() {
             self.apply_floor(demand * INITIAL_HEADROOM);
             self.assumed_rate = self.assumed_rate.max(self.rate);
@@ -353,6 +362,7 @@ impl BucketFit {
             None if change == Change::None => self.grow_limits(input),
             None => {}
         }
+        self.limit_probe(input, change, previous_rate);
         self.rate = self.rate.clamp(MIN_RATE, MAX_RATE);
         if change != Change::None {
             self.decrease_time = sample.now;
@@ -364,6 +374,18 @@ impl BucketFit {
         }
         self.follow_trains(input.probe_demand.unwrap_or(input.demand), sample.start < self.start_end);
         change
+    }
+
+    /// Keeps a cautious probe near the last limit, unless its bytes arrive.
+    fn limit_probe(&mut self, input: &Input<'_>, change: Change, previous_rate: f64) {
+        let delivery_rate = input.sample.delivery_rate;
+        if change != Change::None {
+            self.limit_rate = delivery_rate.max(self.rate.min(self.limit_rate));
+        } else if previous_rate.min(delivery_rate) > self.limit_rate * MAX_CAUTIOUS_RATIO {
+            self.limit_rate = 0.0;
+        } else if input.is_cautious && input.probe_demand.is_some() {
+            self.rate = self.rate.min((delivery_rate * MAX_PROBE_EXCESS).max(previous_rate));
+        }
     }
 
     /// Returns whether `sample` has a train that jitter does not make much faster than the path. Near a

@@ -327,7 +327,7 @@ impl Controller {
         let vote = self.voter.cast_vote(&sample, self.bucket.decrease_time());
         let is_limited = self.is_limited;
         self.is_limited &= !self.bucket.has_usable_train(&sample);
-        let change = self.update_bucket(&mut sample, is_limited);
+        let change = self.update_bucket(&mut sample, is_limited, config);
         if self.layers.is_held()
             && let Some(rate) = self.policer.detect_policer(&sample)
         {
@@ -381,7 +381,7 @@ impl Controller {
         vote
     }
 
-    fn update_bucket(&mut self, sample: &mut Sample, is_limited: bool) -> bucket::Change {
+    fn update_bucket(&mut self, sample: &mut Sample, is_limited: bool, config: &LinkConfig) -> bucket::Change {
         // Bursts that were sent before the last decrease say nothing about the present bucket.
         let is_current = sample.start >= self.bucket.decrease_time();
         let long_burst = self.long_burst.take_if(|(time, _)| *time <= sample.end);
@@ -396,6 +396,7 @@ impl Controller {
             sample,
             passed_share,
             is_limited,
+            is_cautious: !config.is_batched,
             demand: self.get_source_rate() / self.media_share,
             probe_demand: self.layers.get_probed_rate(sample.now).map(|rate| rate / self.media_share),
         };

@@ -264,6 +264,7 @@ fn behind_a_standing_delay_a_short_slow_train_lowers_the_rate_only_if_a_second_f
         };
         let (passed_share, probe_demand) = (None, None);
         bucket.handle_sample(&bucket::Input {
+            is_cautious: false,
             sample: &sample,
             passed_share,
             is_limited: false,

@@ -9,6 +9,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use blindrelay_proto::Instant;
+use blindrelay_proto::timeouts::STANDBY_PING_DELAY;
 use smallvec::{SmallVec, smallvec};
 
 use super::{LONG_RTT, Link};
@@ -35,8 +36,8 @@ const MAX_PAIR_FAILURE: f64 = 0.04;
 const MIN_PAIR_RATE: f64 = 20.0;
 /// Bit `i` of a mask is the packet that `i` others follow. The first trailing parity also repairs a lost pair before it.
 const TRAILING_MASKS: [u8; 5] = [0b11, 1, 1, 1, 1];
-/// A narrow path gets this one in every second packet, so each packet is in two.
-const NARROW_MASK: u8 = 0b1_1110;
+/// A narrow path gets this one in every second packet, so consecutive ones overlap.
+const NARROW_MASK: u8 = 0b1110;
 /// A full queue drops the one or two packets that follow a download's.
 const QUEUE_MASK: u8 = 0b110;
 const RUN_MASKS: [u8; 4] = [1 << 1, 1 << 2, 1 << 4, 1 << 6];
@@ -45,6 +46,7 @@ const RUN_MASKS: [u8; 4] = [1 << 1, 1 << 2, 1 << 4, 1 << 6];
 const WIDE_RATIO: f64 = 4.0;
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 const QUEUE_PROBE_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_LOSSLESS_SHARE: f64 = 0.005;
 const NARROW_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
@@ -99,6 +101,13 @@ impl Link {
     /// would fill a narrow one before its first report arrives.
     pub(super) fn may_be_narrow_call(&self) -> bool {
         self.is_narrow_call() || (self.config.is_interactive && self.controller.audio_path().get_rate().is_none())
+    }
+
+    /// Returns whether a call's link pings once in a round trip, for one answer: it is narrow, or a standby without loss.
+    pub(super) fn saves_pings(&self) -> bool {
+        let is_standby = self.config.is_interactive && u128::from(self.ping_delay_ms) >= STANDBY_PING_DELAY.as_millis();
+        let loss = self.controller.get_total_loss().max(self.arrivals.get_loss());
+        self.is_narrow_call() || (is_standby && loss < MAX_LOSSLESS_SHARE)
     }
 
     /// Returns the rate of the path towards the peer, if this is a call's link and that is narrow. Only this is stated to

@@ -50,7 +50,7 @@ pub struct LinkStatus {
     /// When the last authentic packet arrived.
     pub last_received: Instant,
     /// What is added to the delay of the first ping, because the peer is short of CPU or the path of rate. On a call's
-    /// narrow link it includes the time of two repeats.
+    /// narrow or idle link it includes the time of two repeats.
     pub ping_allowance: Duration,
     /// Since when the peer has reported none of the pings and symbols that it was sent. Media alone is reported every
     /// 500 ms, and the rest at once.
@@ -117,7 +117,7 @@ impl Link {
             queue_delay: self.controller.get_queue_delay(),
             last_received: self.last_received,
             ping_allowance: self.get_ping_allowance()
-                + if self.is_narrow_call() { 2 * self.get_narrow_ping_interval() } else { Duration::ZERO },
+                + if self.saves_pings() { 2 * self.get_narrow_ping_interval() } else { Duration::ZERO },
             unanswered_since: Some(self.unanswered_since).filter(|time| *time != Instant::MAX),
             loss: controller.policy().repair_loss,
             total_loss: controller.get_total_loss(),

@@ -171,7 +171,7 @@ impl Link {
             signals.fill(Some(Signal::Close));
         } else if is_ping_due {
             let copy_count = 1 + (now - self.last_received).as_micros() / PING_COPY_PERIOD.as_micros();
-            let max_count = if self.is_overloaded() || self.is_narrow_call() { 1 } else { MAX_FEEDBACK_COPY_COUNT };
+            let max_count = if self.is_overloaded() || self.saves_pings() { 1 } else { MAX_FEEDBACK_COPY_COUNT };
             signals[0] = Some(Signal::Ping { copy_count: copy_count.min(max_count.into()) as u8 });
         }
         // The peer acknowledges a control symbol at once, so that serves as a ping.
@@ -275,6 +275,7 @@ impl Link {
                 writer.write_body(BodyType::Padding, &[]);
             }
         }
+        if crate::is_traced() { let sent = writer.sent_length; drop(writer); println!("T {} {}{:02x} send {}B sym{:?} pad{} {} {:?} rate{:.0} path{:.0} loss{:.2} rtt{} {}{} cq{} mq{} L{}", now.as_micros() as i64 / 1000 - 101_000, if self.is_initiator { "up" } else { "dn" }, self.phase, sent, burst.symbol_counts, burst.padding_count, if feedback.is_empty() { String::new() } else { format!("fb{}{:?}", feedback.len(), Feedback::decode(feedback).unwrap().0.requests.iter().map(|r| (r.flow as u8, r.block)).collect::<Vec<_>>()) }, signals[0], self.controller.policy().pacing_rate, self.controller.audio_path().get_rate().unwrap_or(0.0), self.get_repair_loss(), self.controller.rtt().as_millis(), if self.is_overloaded() { "OV" } else { "" }, if self.is_narrow_call() { "N" } else { "" }, self.senders[1].get_unacknowledged_length(), self.senders[0].get_queued_length(), self.controller.policy().max_layer); self.controller.record_burst(now, sent); self.pacer.consume_tokens(sent); self.sent_length += sent as u64; return; } // KNOB
         self.controller.record_burst(now, writer.sent_length);
         self.pacer.consume_tokens(writer.sent_length);
         self.sent_length += writer.sent_length as u64;
@@ -328,7 +329,7 @@ impl Link {
     /// Returns when the next ping is due, or `Instant::MAX`. A responder pings only while it `is_sending`.
     fn get_ping_time(&self, is_sending: bool) -> Instant {
         let mut min_interval = if self.is_overloaded() { OVERLOAD_PING_INTERVAL } else { PING_INTERVAL };
-        if self.may_be_narrow_call() {
+        if self.may_be_narrow_call() || self.saves_pings() {
             min_interval = min_interval.max(self.get_narrow_ping_interval());
         }
         if !self.is_initiator {
