@@ -141,9 +141,16 @@ impl OpenAudioPacket {
     }
 
     /// Returns the plaintext of a packet that is sealed at `now`, and whose frames begin with `first_counter`.
-    pub fn encode(&self, now: Instant, trailer: Trailer, first_counter: u64, templates: &mut AudioTemplates) -> Vec<u8> {
+    pub fn encode(
+        &self,
+        now: Instant,
+        trailer: Trailer,
+        first_counter: u64,
+        templates: &mut AudioTemplates,
+    ) -> Vec<u8> {
         let (first, mark) = (&self.frames[0], trailer.encode_mark());
-        let (slot_length, template_flags) = (get_slot_length(first), templates.select_flags(first_counter, &self.frames));
+        let (slot_length, template_flags) =
+            (get_slot_length(first), templates.select_flags(first_counter, &self.frames));
         let is_implied = template_flags & (TEMPLATE_FLAG | TIME_FLAG) == TEMPLATE_FLAG;
         let parameters = if is_implied { &[][..] } else { &first.description.codec_parameters };
         let add_bit = |bits: u8, frame: &OutgoingFrame| bits << 1 | u8::from(frame.frame.payload.len() < slot_length);
@@ -162,7 +169,9 @@ impl OpenAudioPacket {
         plaintext.extend(mark);
         plaintext.extend_from_slice(parameters);
         let mut previous_us = 0;
-        for time_us in self.frames.iter().filter_map(|frame| frame.description.presentation_time_us.filter(|_| !is_implied)) {
+        for time_us in
+            self.frames.iter().filter_map(|frame| frame.description.presentation_time_us.filter(|_| !is_implied))
+        {
             plaintext.extend(encode_time(time_us.wrapping_sub(std::mem::replace(&mut previous_us, time_us))));
         }
         plaintext.reserve_exact(self.frames.len() * slot_length);
@@ -273,7 +282,10 @@ mod tests {
     fn length_does_not_depend_on_the_payloads() {
         for payloads in [[&b""[..], b""], [b"abcd", b"abcd"], [b"abc", b"abcd"]] {
             let packet = create_packet(&payloads, &[60_000_000, 60_020_000]);
-            assert_eq!(packet.encode(Instant::ZERO, Trailer::default(), 0, &mut AudioTemplates::default()).len(), 13 + 2 * 4);
+            assert_eq!(
+                packet.encode(Instant::ZERO, Trailer::default(), 0, &mut AudioTemplates::default()).len(),
+                13 + 2 * 4
+            );
         }
     }
 
@@ -300,7 +312,11 @@ mod tests {
     #[test]
     fn truncated_header_is_malformed() {
         let templates = &mut AudioTemplates::default();
-        let plaintext = Bytes::from(create_packet(&[b"a", b"b"], &[7, 8]).encode(Instant::ZERO, Trailer::default(), 0, templates));
-        assert!((0..plaintext.len() - 7).all(|length| AudioPacket::decode(&plaintext.slice(..length), 1, templates).is_none()));
+        let plaintext =
+            Bytes::from(create_packet(&[b"a", b"b"], &[7, 8]).encode(Instant::ZERO, Trailer::default(), 0, templates));
+        assert!(
+            (0..plaintext.len() - 7)
+                .all(|length| AudioPacket::decode(&plaintext.slice(..length), 1, templates).is_none())
+        );
     }
 }

@@ -150,7 +150,12 @@ impl FrameSealer {
     }
 
     /// Seals `packet` into the open bundle, even a full one. Each of its frames takes a counter, and it has the last.
-    pub fn seal_audio_packet(&mut self, now: Instant, packet: &OpenAudioPacket, templates: &mut AudioTemplates) -> Result<u64, SealError> {
+    pub fn seal_audio_packet(
+        &mut self,
+        now: Instant,
+        packet: &OpenAudioPacket,
+        templates: &mut AudioTemplates,
+    ) -> Result<u64, SealError> {
         let key = &mut self.active.as_mut().ok_or(SealError::Paused)?.key;
         let first_counter = key.next_counter().ok_or(SealError::Paused)?;
         key.skip_counters(packet.get_frame_count() - 1);

@@ -66,5 +66,3 @@ enum DropReason {
     /// The peer has received packets that this side has not sent.
     LinkRolledBack,
 }
-#[doc(hidden)] pub fn is_traced() -> bool { static T: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("TR").is_some()); *T } // KNOB
-#[doc(hidden)] pub fn knob(name: &str, default: f64) -> f64 { static T: std::sync::LazyLock<std::collections::BTreeMap<String, f64>> = std::sync::LazyLock::new(|| std::env::vars().filter_map(|(k, v)| Some((k, v.parse().ok()?))).collect()); T.get(name).copied().unwrap_or(default) } // KNOB

@@ -428,7 +428,6 @@ impl CallNode {
                 CallState::Connected { .. } => tracing::info!(state = %"Connected", "the call's state changed"),
                 _ => tracing::info!(?state, "the call's state changed"),
             }
-            if blindrelay_transport::is_traced() { println!("T {} {} STATE {:?}", self.last_run.unwrap_or_default().as_micros() as i64 / 1000 - 101_000, matches!(self.role, Role::Caller(_)), state); } // KNOB
             self.state = state.clone();
             self.events.push_back(CallEvent::State(state));
         }

@@ -151,7 +151,6 @@ impl CallNode {
 
     /// Sends on the path at `link`, and asks the peer to follow.
     pub(super) fn select_path(&mut self, now: Now, link: LinkId) {
-        if blindrelay_transport::is_traced() { println!("T {} {} SELECT {:?}", now.instant.as_micros() as i64 / 1000 - 101_000, matches!(self.role, Role::Caller(_)), link); } // KNOB
         self.paths.select_link(now.instant, link, &self.session, &mut self.connection);
         if let Some(path) = self.paths.get_current() {
             self.session.propose_path(now, path.route.clone(), path.create_proposal(true));

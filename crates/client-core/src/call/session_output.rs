@@ -45,7 +45,6 @@ impl CallNode {
             if link.is_some_and(|link| self.is_redundant_signal(now, link, &payload)) {
                 continue;
             }
-            if blindrelay_transport::is_traced() { println!("T {} {} SIGNAL {}B {:?}", now.as_micros() as i64 / 1000 - 101_000, if matches!(self.role, Role::Caller(_)) { "caller" } else { "listener" }, payload.len(), link); } // KNOB
             let message = match self.role {
                 Role::Caller(_) => Message::Request { route, payload },
                 Role::Listener => Message::Reply { route, payload },

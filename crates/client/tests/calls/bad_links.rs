@@ -77,7 +77,6 @@ fn measure_call(path: Path, duration_ms: usize, seed: u64, measurement: &mut Mea
         (party.shaper, party.inbound_shaper) = (create_shaper(), create_shaper());
     }
     let mut delays_ms = [(); 2].map(|()| vec![usize::MAX; (WARM_UP_MS + duration_ms + DRAIN_MS) / FRAME_MS]);
-    let mut first_ms = [0; 2]; // KNOB
     let phases_ms = [0, seed as usize * 7 % FRAME_MS];
     for time_ms in 0..WARM_UP_MS + duration_ms + DRAIN_MS {
         network.parties[CALLER].is_partitioned = (0..path.outage_ms).contains(&time_ms.wrapping_sub(WARM_UP_MS + 5000));
@@ -98,15 +97,11 @@ fn measure_call(path: Path, duration_ms: usize, seed: u64, measurement: &mut Mea
         for (receiver, events) in network.events.iter_mut().enumerate() {
             for event in events.drain(..) {
                 let CallEvent::Frame(received) = event else { continue };
-                if first_ms[receiver] == 0 { first_ms[receiver] = time_ms; } // KNOB
                 let index = u32::from_le_bytes(*received.frame.payload.first_chunk().unwrap()) as usize;
                 delays_ms[receiver][index] = time_ms + FRAME_MS - index * FRAME_MS - phases_ms[1 - receiver];
-                if std::env::var_os("TR").is_some() && delays_ms[receiver][index] > knob("LATE", 250.0) as usize { println!("T {time_ms} LATE to{receiver} #{index} {}", delays_ms[receiver][index]); } // KNOB
             }
         }
     }
-    if knob("CNT", 0.0) > 0.0 { println!("R {:?}", network.parties[0].node.node().counters()); } // KNOB
-    if knob("SETUP", 0.0) > 0.0 { println!("R {}", first_ms[0].max(first_ms[1])); } // KNOB
     measurement
         .delays_ms
         .extend(delays_ms.map(|delays_ms| delays_ms[WARM_UP_MS / FRAME_MS..][..duration_ms / FRAME_MS].to_vec()));
@@ -221,5 +216,3 @@ fn advised_audio_bitrate_follows_the_narrower_link() {
         assert_eq!(bitrate, expected_bitrate, "party {party} has {ip_kbps} kbit/s");
     }
 }
-fn knob(name: &str, default: f64) -> f64 { std::env::var(name).map_or(default, |v| v.parse().unwrap()) } // KNOB
-#[test] fn scratch() { let mut path = create_path(knob("RTT", 40.0), knob("LOSS", 5.0), knob("KBPS", 64.0) as usize, knob("AUDIO", 16.0) as usize); path.link.mean_burst_ms = knob("BURST", 0.0); path.outage_ms = knob("OUTAGE", 0.0) as usize; path.queue_ms = knob("QUEUE", 200.0) as usize; path.link.jitter_ms = knob("JITTER", 0.0); path.link.bandwidth_kbps = knob("BW", 0.0); path.link.queue_ms = knob("QUEUE", 200.0); path.link.competing_flow_count = knob("FLOWS", 0.0); let mut m = Measurement { delays_ms: Vec::new(), uplink_kbps: 0.0 }; let (seed, n) = (knob("SEED", 0.0) as u64, knob("N", 5.0) as u64); for seed in seed..seed + n { measure_call(path, knob("DUR", 60000.0) as usize, seed, &mut m); } m.uplink_kbps *= SEED_COUNT as f64 / n as f64; println!("R {m} {:.2}% at 1500 {:.2} lost", m.get_missing_percent(1500), m.get_missing_percent(9999)); if path.outage_ms > 0 { println!("R {:?}", m.list_recoveries_ms(5000 + path.outage_ms).iter().map(|x| x.unwrap_or(99999)).collect::<Vec<_>>()); } } // KNOB

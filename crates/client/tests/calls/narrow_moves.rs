@@ -29,7 +29,6 @@ fn measure_audio(rate_kbps: usize, rtt_ms: f64, has_restarts: bool, has_video: b
             }
         }
         network.run_for(20);
-        if std::env::var_os("TR").is_some() { let n = network.events[LISTENER].iter().filter(|event| matches!(event, CallEvent::Frame(it) if it.frame.track == Track::Audio)).count(); if index % 25 == 0 { println!("T {} MISSING {}", 5000 + index * 20, index as i64 - n as i64); } } // KNOB
     }
     network.run_for(2000);
     let is_audio = |event: &&CallEvent| matches!(event, CallEvent::Frame(it) if it.frame.track == Track::Audio);
@@ -54,4 +53,3 @@ fn rolling_restart_keeps_the_audio_of_a_narrow_distant_call() {
 fn video_does_not_displace_the_audio_at_128_kbps() {
     assert_audio_arrives(128, 40.0, false, true);
 }
-#[test] fn scratch() { let k = |name: &str, default: f64| std::env::var(name).map_or(default, |v| v.parse().unwrap()); for seed in k("SEED", 0.0) as u64..(k("SEED", 0.0) + k("N", 6.0)) as u64 { println!("R {}", measure_audio(128, k("RTT", 40.0), k("RS", 0.0) > 0.0, k("V", 1.0) > 0.0, seed)); } } // KNOB

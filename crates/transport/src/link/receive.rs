@@ -168,7 +168,6 @@ impl Link {
         deliver: &mut impl FnMut(Delivery),
     ) -> Result<(), DropReason> {
         let (header, symbol) = SymbolHeader::decode(body).ok_or(DropReason::MalformedDatagram)?;
-        if crate::is_traced() { println!("T {} {}{:02x}      got {:?} {} {}/{} {}B next{}", now.as_micros() as i64 / 1000 - 101_000, if self.is_initiator { "dn" } else { "up" }, self.phase, flow, header.block, header.index, header.source_count, symbol.len(), self.receivers[flow as usize].next_sequence()); } // KNOB
         // Flows are not ordered relative to each other, and the owner refuses a link whose first message is no hello.
         // The ignored symbol is repaired like a lost one.
         let awaits_hello =

@@ -275,7 +275,6 @@ impl Link {
                 writer.write_body(BodyType::Padding, &[]);
             }
         }
-        if crate::is_traced() { let sent = writer.sent_length; drop(writer); println!("T {} {}{:02x} send {}B sym{:?} pad{} {} {:?} rate{:.0} path{:.0} loss{:.2} rtt{} {}{} cq{} mq{} L{}", now.as_micros() as i64 / 1000 - 101_000, if self.is_initiator { "up" } else { "dn" }, self.phase, sent, burst.symbol_counts, burst.padding_count, if feedback.is_empty() { String::new() } else { format!("fb{}{:?}", feedback.len(), Feedback::decode(feedback).unwrap().0.requests.iter().map(|r| (r.flow as u8, r.block)).collect::<Vec<_>>()) }, signals[0], self.controller.policy().pacing_rate, self.controller.audio_path().get_rate().unwrap_or(0.0), self.get_repair_loss(), self.controller.rtt().as_millis(), if self.is_overloaded() { "OV" } else { "" }, if self.is_narrow_call() { "N" } else { "" }, self.senders[1].get_unacknowledged_length(), self.senders[0].get_queued_length(), self.controller.policy().max_layer); self.controller.record_burst(now, sent); self.pacer.consume_tokens(sent); self.sent_length += sent as u64; return; } // KNOB
         self.controller.record_burst(now, writer.sent_length);
         self.pacer.consume_tokens(writer.sent_length);
         self.sent_length += writer.sent_length as u64;
