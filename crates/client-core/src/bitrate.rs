@@ -15,7 +15,7 @@ const MAX_UTILIZATION: f64 = 0.8;
 /// The share of a bottleneck that is reported however large the overhead of the frames is.
 const MIN_PAYLOAD_SHARE: f64 = 0.25;
 /// A new link assumes more bytes per second than this, so a lower rate shows a bottleneck.
-const MIN_ASSUMED_RATE: f64 = 200_000.0;
+pub const MIN_ASSUMED_RATE: f64 = 200_000.0;
 /// So does a rate below this share of the previous one.
 const DECREASE_RATIO: f64 = 0.9;
 /// A train that fits a shaper's bucket inflates the link's rate. So at `t` after any rate, the estimate is at most that

@@ -476,6 +476,7 @@ impl CallNode {
             self.update_state(now.instant);
             self.sender.update_bundle_interval(&self.connection);
             self.report_bitrate(now.instant);
+            self.session.set_max_transfer_rate(self.sender.get_spare_rate(&self.connection));
             self.probe_standby(now.instant);
             if self.sender.follow_refusal(now.instant) {
                 self.events.push_back(CallEvent::KeyframeRequested);

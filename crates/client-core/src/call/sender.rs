@@ -5,7 +5,7 @@ use std::time::Duration;
 use blindrelay_e2ee::{CallSession, KEEP_ALIVE_INTERVAL};
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::timeouts::MAX_RESUME_DURATION;
-use blindrelay_proto::{Instant, StreamId, Track};
+use blindrelay_proto::{BitrateEstimator, Instant, StreamId, Track};
 use blindrelay_session::message::Start;
 use blindrelay_session::{Fanout, KeyframeRequests, RenditionRequest};
 use blindrelay_transport::LinkId;
@@ -13,7 +13,7 @@ use blindrelay_transport::LinkId;
 use super::audio_budget::AudioBudget;
 use super::renditions::RenditionSelector;
 use super::standby_probe::Shortfall;
-use crate::bitrate::EncoderRate;
+use crate::bitrate::{EncoderRate, MIN_ASSUMED_RATE};
 use crate::relay_connection::RelayConnection;
 use crate::sending::Outgoing;
 
@@ -39,6 +39,8 @@ const REPEAT_INTERVAL: Duration = Duration::from_millis(200);
 const FIRST_PICTURE_DURATION: Duration = Duration::from_secs(2);
 /// The first path of a session, and a planned move, get all frames that can still arrive fresh.
 const MAX_FRESH_DURATION: Duration = Duration::from_secs(2);
+/// Live media and paced transfers take at most this share of a measured path, so that their bursts leave no queue.
+const MAX_TRANSFER_SHARE: f64 = 0.7;
 /// A segment closes a bundle of this many bytes. A bundle is confirmed as a whole, so a long one would hide the path's rate.
 const MIN_SEGMENT_BUNDLE_LENGTH: usize = 1000;
 
@@ -49,6 +51,8 @@ pub struct MediaSender {
     /// The payload bytes of the open bundle. Each audio frame counts as the longest so far, so no estimate follows the speech.
     open_payload_length: usize,
     max_audio_length: usize,
+    /// Of the padded live frames.
+    live_rate: BitrateEstimator,
     pub audio_budget: AudioBudget,
     /// The lower of both links' media rates.
     audio_path_rate: Option<f64>,
@@ -81,6 +85,7 @@ impl MediaSender {
             encoder_rate: EncoderRate::default(),
             open_payload_length: 0,
             max_audio_length: 0,
+            live_rate: BitrateEstimator::default(),
             audio_budget: AudioBudget::default(),
             audio_path_rate: None,
             path_rate: None,
@@ -106,6 +111,7 @@ impl MediaSender {
         padded_length: usize,
         session: &mut CallSession,
     ) {
+        self.live_rate.record_frame(now, padded_length);
         if track == Track::Audio {
             self.audio_budget.record_frame(now, padded_length);
             self.max_audio_length = self.max_audio_length.max(payload_length);
@@ -327,6 +333,13 @@ impl MediaSender {
     pub fn is_link_silent(&self, now: Instant, timeout: Duration, connection: &RelayConnection) -> bool {
         let status = self.link.and_then(|link| connection.endpoint.get_status(link));
         status.and_then(|status| status.unanswered_since).is_some_and(|time| now >= time + timeout)
+    }
+
+    /// Returns the bytes per second that a path with a known bottleneck leaves for transfers beside the live media.
+    pub fn get_spare_rate(&self, connection: &RelayConnection) -> Option<f64> {
+        let is_measured = connection.endpoint.get_status(self.link?)?.is_rate_measured;
+        let path_rate = self.path_rate.filter(|rate| is_measured || *rate < MIN_ASSUMED_RATE)?;
+        Some(path_rate * MAX_TRANSFER_SHARE - f64::from(self.live_rate.get_kbps()) * 125.0)
     }
 
     pub fn get_path_rate(&self) -> Option<f64> {

@@ -192,6 +192,24 @@ fn sizes_and_times_of_datagrams_do_not_follow_the_speech() {
 }
 
 #[test]
+fn narrow_call_connects_within_2_seconds() {
+    for seed in 0..20 {
+        let link = LinkProfile { bandwidth_kbps: 64.0, ..create_path(40.0, 5.0, 0, 0).link };
+        let mut network = Network::with_listener_link(2, 1, link, seed);
+        network.add_caller(link);
+        for index in 0..100 {
+            // A frame that is refused counts as lost.
+            network.parties[CALLER].node.node_mut().send_frame(network.now, create_audio_frame(index, 40)).ok();
+            network.run_for(FRAME_MS as u64);
+        }
+        assert!(
+            network.events[LISTENER].iter().any(|event| event.get_frame().is_some()),
+            "seed {seed}: no frame has arrived"
+        );
+    }
+}
+
+#[test]
 fn advised_audio_bitrate_follows_the_narrower_link() {
     for (party, ip_kbps, expected_bitrate) in
         [(CALLER, 48, Some(8000)), (LISTENER, 48, Some(8000)), (CALLER, 88, Some(16_000)), (CALLER, 200, None)]

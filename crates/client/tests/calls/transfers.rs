@@ -229,6 +229,14 @@ fn measure_transfer_beside_audio(link: LinkProfile, seed: u64) -> [usize; 3] {
     [8 * received_length / (20 * FRAME_COUNT), FRAME_COUNT - delays_ms.len(), delays_ms[delays_ms.len() * 99 / 100]]
 }
 
+#[test]
+fn transfer_stays_within_the_rate_that_audio_leaves() {
+    let link = LinkProfile { bandwidth_kbps: 300.0, rtt_ms: 40.0, ..LinkProfile::default() };
+    let [rate_kbps, lost_count, delay_ms] = measure_transfer_beside_audio(link, 0);
+    assert!(lost_count == 0 && delay_ms <= 120, "lost_count {lost_count}, delay_ms {delay_ms}");
+    assert!(rate_kbps >= 75, "rate_kbps is {rate_kbps}");
+}
+
 fn check_transfer_under_jitter(jitter_ms: f64) {
     for seed in 0..3 {
         let link = LinkProfile { bandwidth_kbps: 2000.0, rtt_ms: 40.0, jitter_ms, ..LinkProfile::default() };

@@ -341,6 +341,11 @@ impl CallSession {
         self.slot.transfers.sender.is_blocking_live_media(now)
     }
 
+    /// Limits the bytes per second of the transfers that are paced beside live media.
+    pub fn set_max_transfer_rate(&mut self, rate: Option<f64>) {
+        self.slot.transfers.sender.window.max_rate = rate;
+    }
+
     /// Records that the frames take another path from now on, whose round trip may be longer.
     pub fn record_path_change(&mut self) {
         self.slot.transfers.sender.window.forget_path();

@@ -52,6 +52,8 @@ pub struct SendWindow {
     live_end: Instant,
     /// `None` stands for `INITIAL_RATE`.
     rate: Option<f64>,
+    /// What the links' measured rates leave beside the live media.
+    pub max_rate: Option<f64>,
     /// `None` stands for `MAX_GROWTH`.
     growth: Option<f64>,
     last_decrease: Option<Instant>,
@@ -85,7 +87,7 @@ impl SendWindow {
     }
 
     fn get_rate(&self) -> f64 {
-        self.rate.unwrap_or(INITIAL_RATE)
+        self.rate.unwrap_or(INITIAL_RATE).min(self.max_rate.unwrap_or(f64::INFINITY).max(INITIAL_RATE))
     }
 
     /// Records a receipt for `length` bytes. Its newest segment took `round_trip`, and followed `flight_length` bytes.
