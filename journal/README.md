@@ -247,7 +247,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-state-outlives-call](bug-state-outlives-call.md) | The output format, gaps and the memory of an end crossed calls |
 | [bug-status-ignores-timeout](bug-status-ignores-timeout.md) | `status` and `manifest push` ignored a long `--timeout` |
 | [bug-ticket-lists-unpushed-relays](bug-ticket-lists-unpushed-relays.md) | A ticket listed only relays that were not in service yet |
-| [bug-tunnel-hides-path-rate](bug-tunnel-hides-path-rate.md) | Over TCP, a narrow link lost most of its audio (partly open) |
+| [bug-tunnel-hides-path-rate](bug-tunnel-hides-path-rate.md) | Over TCP, a narrow link lost most of its audio |
 | [bug-unlisted-link-blocks-relay](bug-unlisted-link-blocks-relay.md) | A manifest change left the publisher without a usable relay |
 | [bug-unregistered-incarnation](bug-unregistered-incarnation.md) | An incarnation that the roster lacked blocked all later ones |
 | [bug-unstored-reads](bug-unstored-reads.md) | A repeated `sync` confirmed removals that no majority had stored |
@@ -368,7 +368,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-call-loses-frames-at-drain](bug-call-loses-frames-at-drain.md) | A call lost frames when a distant relay drained, or in a rolling restart |
 | [bug-drain-with-distant-reporter](bug-drain-with-distant-reporter.md) | A drain cost a call with a distant reporter more frames (partly open) |
 | [bug-call-input-open-loop](bug-call-input-open-loop.md) | A call lost input that could have waited |
-| [bug-narrow-call-after-outage](bug-narrow-call-after-outage.md) | An audio call on a narrow link stayed silent after an outage (partly open) |
+| [bug-narrow-call-after-outage](bug-narrow-call-after-outage.md) | An audio call on a narrow link stayed silent after an outage |
 | [bug-download-displaces-call-audio](bug-download-displaces-call-audio.md) | A narrow audio call yielded its rate to a TCP download |
 | [bug-call-link-rate-understated](bug-call-link-rate-understated.md) | A call failed at the documented 80 kbit/s |
 | [bug-call-data-collapses-audio](bug-call-data-collapses-audio.md) | Data frames in a call harmed its live audio |

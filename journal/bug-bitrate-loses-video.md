@@ -50,3 +50,5 @@ fail.
 
 **A plateau.** Once video returned sooner after a congestion, one seed's event reached 518 of 500 kbit/s behind the 16 kB bucket. The growth now slows to a quarter
 from 6.5 to 15 s after a low rate, where it passes the bottleneck. A plateau from 5 to 14 s ended too soon (510 kbit/s). The cost is about 6 s more after a bottleneck has ended.
+
+The plateau of the estimate's growth ends after 20 s instead of 15. It ended just as the estimate reached the last bottleneck, and the next event was then above it.

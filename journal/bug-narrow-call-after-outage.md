@@ -1,6 +1,6 @@
-# An audio call on a narrow link stayed silent after an outage (partly open)
+# An audio call on a narrow link stayed silent after an outage
 
-[narrow-calls](narrow-calls.md) has replaced this fix and its figures. The last test below is still expected to fail.
+[narrow-calls](narrow-calls.md) has replaced this fix and its figures. What follows describes the first fix, and all its tests now pass.
 
 **Found by** a tester of calls, with `call dial --video-kbps 0` behind `tbf` at 128 kbit/s and a queue of 1 s in each direction.
 
@@ -22,7 +22,7 @@ A source queues no `Hello` behind an unacknowledged one.
 **Cost.** Such a link drops audio while it drains its queue, and has less redundancy behind one. With 20% loss at 192 kbit/s, a
 simulated call typically delivers 90 to 99% instead of 92 to 100%.
 
-**Still open.** On virtual time nearly all calls resume within 10 s, but real processes are slower, and the tester's script still fails.
+**Left open by it.** On virtual time nearly all calls resume within 10 s, but real processes are slower, and the tester's script still fails.
 At 128 kbit/s, 4 of 20 calls had half of their audio in both directions from 10 to 20 s after the outage, 11 of 20 in the next 10 s, and 10 of 10
 had all of it after 40 s. One run without the fix did better in the first period (2 of 5), so the gain there is only that no call stays
 silent. At 160 kbit/s, the worst party got 79% from 10 to 20 s instead of none (one run of five calls each). The reporter still changes

@@ -1,4 +1,4 @@
-# Over TCP, a narrow link lost most of its audio (partly open)
+# Over TCP, a narrow link lost most of its audio
 
 **Found by** a model tester of the media commands.
 
@@ -20,4 +20,4 @@ times, presumably after TCP's own repairs, and the sender then drops late input.
 | A limit of 0.3 s and 4 KiB besides the fix | 1,290 audio frames from `publish`, against 1,251: no clear gain |
 
 **Test.** `web_socket_delivers_a_burst_one_datagram_at_a_time` and `datagrams_of_every_length_round_trip_in_bounded_messages`.
-`tests/reproductions/gateway/narrow-tcp-uplink-loses-audio` is expected to fail.
+`tests/reproductions/gateway/narrow-tcp-uplink-loses-audio` passes since [probes are cautious](narrow-calls.md#video-and-data-beside-audio).

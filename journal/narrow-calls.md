@@ -4,7 +4,7 @@ Against WebRTC, an audio call won only on wide links with random loss, at three 
 300 at 15% loss, and delivered nothing at 96 kbit/s. [performance.md](../docs/performance.md#calls-against-webrtc) has today's comparison.
 The figures here are from `crates/client/tests/calls/bad_links.rs`: five simulated calls, with both parties on the bad link.
 
-## Steps
+## First steps
 
 | Missing at 400 ms, unless stated | Compact packet alone | With all steps |
 | --- | --- | --- |
@@ -37,13 +37,61 @@ Sizes and times depend on the padded length and the path, never on the speech: a
 - Two copies at most, whatever the packets' interval, raised the p99 delay through a busy relay from 200 to 310 ms.
 - A relay that waited for a standby reporter's slow pings kept a source for 2.5 s after that reporter was blocked. Unanswered media now ends the wait.
 
+## Parities
+
+A repeat of each packet filled 87% of 64 kbit/s, needed packets of 60 ms, and left no room for the repair of a double loss. A parity
+has the length of a repeat and repairs any one of its packets. The rows have 20 to 40 calls; equal settings differ by about 0.1 points.
+
+| 64 kbit/s, 5% loss | Missing at 400 ms |
+| --- | --- |
+| Repeats, 60 ms | 0.8 to 1.1% |
+| Requests alone, 40 ms; with answers of two copies | 2.1%; 1.6% |
+| A parity of two in every packet, 60 ms | 0.3 to 0.4% |
+| The same at 40 ms, which overfills the link | 4% |
+| A parity of three in every second packet, 40 ms | 0.3 to 0.4% |
+| The same, and each answer in its own datagram | 0.24% |
+| **The same, with templates** (a parity of four: 0.24%) | 0.15% |
+
+At 96 kbit/s, making the copy a parity of the last two packets cost no byte, and lowered the share at 250 ms from 0.20 to 0.03%.
+Under bursts, parities saved rate only with more loss: 5.3% at 207 kbit/s, 6.4% at 190, 7.5% at 161 and 10.2% at 132. So four repeats stay.
+
+**A clean link** took 53.6 kbit/s. A template replaces 7 bytes of codec parameters and times in each packet (52.1). A standby pinged twice for
+each answer, and asked for four copies of it (51.7). A template that can change needs a protocol against stale acknowledgements, so it is fixed for a session.
+
+## Setup
+
+Until its second report, a link behaved like a wide one: two links each repeated their first messages every 40 ms, which alone is more than 64 kbit/s.
+The source then sent a new `Hello` of 1.3 kB every 400 ms, each with a reply, and left the path when no answer came. Now no timer repeats within a round trip
+until the rate is known, any report's train counts, and a retry waits for the handshake's transmission. In 20 runs of 30 calls, the slowest setup fell from 5.5 to 2.7 s.
+
+## After an outage
+
+The feeds sent up to a second of late audio, each move replayed more, and a `Hello` left on a new link that did not yet know that it was narrow, which started
+a new session. A narrow link now skips that backlog, and replays 150 ms. The slowest of 45 simulated calls recovers in 0.8 s. Skipping only audio older than
+250 ms or 450 ms left 1.3 s. The drain of a link's own queue changed nothing in these runs. With 5% loss as well, recovery still took up to 2 s before the last of these changes.
+
+## Beside a download
+
+CUBIC keeps the queue at its limit, which then drops 15% of the audio in runs of one or two. A parity of the two previous packets repairs most of that.
+The rest was not loss: the bound on a frame's age includes the other direction's delay and 9% for the clock's rate, so with 0.9 s each way it
+exceeds the window of 2 s. Real processes on a busy machine lost 1 to 4% with a window of 4 s, and 6 to 10% with 2 s. The window is a promise, so it stays. Stating the
+age in units of 2 ms instead of 16 gains 12 ms, which matters at that edge. Longer packets made it worse (18% at 60 ms, 46% at 100 ms), as did taking a download's queue for the link's own.
+
+## Video and data beside audio
+
+- **Probes.** A token bucket passes short trains at any rate, so a probe quadrupled its rate, and the audio waited behind the excess every two seconds. Over TCP
+  at 500 kbit/s, 12 runs had stalls of up to 1.4 s and 1,479 frames of 1,500 at worst. Near the last limit a probe now exceeds what arrives by a quarter: 1,497 at worst in 14 runs.
+  Viewers keep the fast probe, because P5 needs it and it delays only them.
+- **Transfers** grew until they saw their own queue. They now stay within 70% of the links' measured rate, less the live media. The audio's p99 delay fell from 220 to 80 ms at
+  300 kbit/s, where the file gets 93 kbit/s instead of 147, and from 200 to 160 ms at 2 Mbit/s. At 150 kbit/s, one of five calls had lost 40 frames, and none does.
+- **Failed:** taking the delay at the lowest rate as a transfer's baseline gave it 130 to 820 kbit/s under 150 ms of jitter, but delayed the audio by up to 940 ms. With the limit above it got 19 to 228.
+
 ## Open
 
 - Relays forward in order, so a packet that one hop repairs delays those behind it on both. Forwarding out of order is not built.
-- A whole repeat of each packet barely fits 64 kbit/s. Parity over several packets, or stateful header compression, would need less.
-- Bursts take 210 kbit/s, against a target of 130. A clean link takes 54, against 52.
-- Two copies instead of three cost delay: on the busy night's links, the p99 of audio calls is about 220 ms instead of 160.
-- A relay needs the same CPU time for an audio call as before: 0.42 against 0.41 cores for 300 calls.
-- Beside a download, 7% of the audio misses 1,200 ms, against a target of 3%.
-- At 64 kbit/s with 5% loss, a call's setup takes up to 5.5 s. The cause is not traced.
+- A call starts its video at an assumed 2 Mbit/s. Behind a token bucket of 128 kbit/s, that costs over a second of audio.
+- A publisher whose own uplink is narrow changes its relay about every 6 s, and each new link probes anew.
+- Bursts take over 200 kbit/s.
+- Two copies instead of three cost delay: on the busy night's links, the p99 of audio calls was about 220 ms instead of 160. That was not measured again with parities.
+- A relay needed the same CPU time for an audio call as before the compact packet: 0.42 against 0.41 cores for 300 calls.
 - A frame longer than `max_audio_length` doubles the padding, and an encoder that sends nothing in silence shows the silence.
