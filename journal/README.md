@@ -10,6 +10,7 @@ of its time, and its figures are not updated. The [docs](../README.md#documentat
 | [key-distribution](key-distribution.md) | A key tree, and one signature for a bundle |
 | [admission-credit](admission-credit.md) | How a crowd joins through a narrow publisher uplink |
 | [call-pages](call-pages.md) | Calls in a browser: the uplink under loss, keyframes and files (partly open) |
+| [studio](studio.md) | Broadcasts from a browser: takeover, the guest, and the uplink under loss (partly open) |
 | [audience](audience.md) | Questions, timed text and totals at a cost that does not grow with the audience |
 | [key-distributors](key-distributors.md) | Admission in processes of their own, so that sessions outlast the publisher |
 | [lapsed-keys](lapsed-keys.md) | When a key may be used, also after a restored snapshot |
