@@ -14,6 +14,10 @@ const MAX_OUTGOING_DATAGRAM_COUNT = 64;
 const MAX_OUTGOING_AGE_MS = 100;
 /** A gateway that is nearly full still allows an address this many. */
 const MAX_SESSION_COUNT = 8;
+/** A session of Firefox carries under a third of Chromium's. */
+const MAX_FIREFOX_SESSION_COUNT = 24;
+/** That count applies from this many bytes in a period on, 320 kbit/s, which audio alone does not reach. */
+const MIN_VIDEO_LENGTH = 20_000;
 /** A tunnel gets its further sessions once it sends this many bytes in each of two periods, 96 kbit/s, which no viewer does. */
 const MIN_STRIPED_LENGTH = 6000;
 const STRIPING_PERIOD_MS = 500;
@@ -57,7 +61,7 @@ export function openTunnel(url, certificateHashes, listener, isUplink = false) {
  * @type {typeof openTunnel}
  */
 function openStripedTunnel(url, certificateHashes, listener, isUplink) {
-  const handleOpened = () => (isUplink && addSessions(), listener.handleOpened());
+  const handleOpened = () => (isUplink && addSessions(MAX_SESSION_COUNT), listener.handleOpened());
   const main = openWebTransport(url, certificateHashes, { ...listener, handleOpened }, false);
   /** @type {Set<Session>} */
   const extraSessions = new Set();
@@ -88,7 +92,8 @@ function openStripedTunnel(url, certificateHashes, listener, isUplink) {
     const session = openWebTransport(url, certificateHashes, extraListener, true);
     extraSessions.add(session);
   };
-  const addSessions = () => Array.from({ length: MAX_SESSION_COUNT - 1 - extraSessions.size }, addSession);
+  const addSessions = (/** @type {number} */ totalCount) =>
+    Array.from({ length: totalCount - 1 - extraSessions.size }, addSession);
   return {
     send(message) {
       const now = performance.now();
@@ -98,7 +103,9 @@ function openStripedTunnel(url, certificateHashes, listener, isUplink) {
         busyPeriodCount = periodLength >= MIN_STRIPED_LENGTH ? busyPeriodCount + 1 : 0;
         if (busyPeriodCount >= 2) {
           lastBusyTime = now;
-          addSessions();
+          const isFirefoxVideo =
+            periodLength >= MIN_VIDEO_LENGTH && globalThis.navigator?.userAgent.includes("Firefox/");
+          addSessions(isFirefoxVideo ? MAX_FIREFOX_SESSION_COUNT : MAX_SESSION_COUNT);
         } else if (!isUplink && now >= lastBusyTime + STRIPING_TIMEOUT_MS) {
           closeExtraSessions();
         }

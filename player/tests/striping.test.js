@@ -72,5 +72,9 @@ test("only a busy tunnel or an uplink has further sessions, and it passes over o
   await sendDatagrams(40, 500);
   assert.deepEqual(await sendDatagrams(40, 800), Array(8).fill(10));
   assert.deepEqual(await sendDatagrams(101, 400), [40, ...Array(7).fill(0)]);
+
+  Object.defineProperty(globalThis, "navigator", { value: { userAgent: "Gecko/20100101 Firefox/153.0" } });
+  assert.equal((await sendDatagrams(300, 2000)).length, 8);
+  assert.equal((await sendDatagrams(1000, 2000)).length, 24);
   tunnel.close();
 });
