@@ -35,7 +35,7 @@ as frozen from three times the mean interval on, which understates it at a low f
 | **Four, the fewest pending** | Firefox, plain picture | 58 | 42% | 3% |
 
 The further sessions only send. The relay challenges each of their datagrams as a possible new address, and the page ignores that, so the link never moves.
-It needed no change of the relay, but costs a small downlink datagram for each. The link still yields on a full path: behind 600 kbit/s, the video took
+That seemed to need no change of the relay, but the page [counted each challenge as lost](studio.md#the-uplink-at-15-loss), which affects all rows here. The link still yields on a full path: behind 600 kbit/s, the video took
 259 kbit/s, with no late audio and no freeze.
 
 RTP as a carrier was not built or measured here. A probe without the link protocol delivered 1,500 kbit/s through it from both browsers, against 1,500 and 610

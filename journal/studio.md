@@ -41,3 +41,28 @@ challenge by a packet would slow each real change of address. So the relay chang
 
 Its H.264 encoder, on Linux with Firefox 153, ignores `bitrate` in every `bitrateMode` and `latencyMode`. The same moving picture at 320 × 180 gave 165 kbit/s at a
 setting of 60, and 184 at 300. Only skipped pictures and a smaller size lower its rate, and a keyframe of 10 to 23 kB then takes longer than a freeze.
+
+The host was not the cause of its frozen calls: on a quiet machine it was 0% frozen on a clean link, and over 80% at 15% loss. More sessions help, most likely
+because the link cannot tell the browser's drops from the path's random loss, and so estimates more than the sessions carry. Calls at 15% loss, three runs each:
+
+| Sessions | Machine | Video, kbit/s | Frozen | Late audio |
+| --- | --- | --- | --- | --- |
+| 8 | Quiet | 114, 313, 259 | 96%, 91%, 82% | 30%, 62%, 18% |
+| 8, opened at the start | Quiet | 191, 169, 121 | 93%, 93%, 98% | 50%, 24%, 39% |
+| 16, opened at the start | Quiet | 774, 178, 819 | 39%, 85%, 17% | 9%, 9%, 2% |
+| **8, and 24 from 320 kbit/s on** | Loaded | 684, 787, 514 | 3%, 8%, 27% | 0%, 0%, 3% |
+
+A studio in Firefox went from 70 to 81% frozen, in three quiet runs, to 36% in one loaded run. RTP as a carrier was still not built.
+
+## Results
+
+On 32 quiet cores with release builds, 20 s each, before Firefox had 24 sessions:
+
+| | Three runs |
+| --- | --- |
+| A studio in Chromium at 15% loss | 1,189, 1,141, 1,176 kbit/s; 0%, 0%, 1.4% frozen |
+| A call from Chromium at 15% loss | 576, 1,366, 1,319 kbit/s; 17%, 0%, 1.2% frozen; 1.4%, 0%, 0.9% of the audio late. A loaded run gave 881 kbit/s, 0% and 0% |
+| 10,000 emulated viewers after a reload | The first picture 1.20 to 1.22 s after the click, and the last at 1.35 to 1.39 s |
+
+The bad call ended with an estimate of 108 kbit/s. Why it fell was not traced. The emulated viewers have no loss or delay, and the spread among them is under 0.2 s.
+The 1.2 s before the first are the page's: the key derivation, the handshakes and the registration.
