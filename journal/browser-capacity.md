@@ -75,3 +75,29 @@ The share of QUIC's encryption fell from 24% to 15% with the first two, and that
 Up to 256 forged requests waited in one queue with the clients that had answered a retry, which is 5 s at a busy worker's 50 handshakes a second. A client with an
 unproven address now gets a retry if it would wait for over 100 ms, and each retry is sent twice. In simulated time at 20% loss, the median handshake during a flood
 fell from 3.25 to 0.55 s. Of 2,000, 28 still took over 3 s, and 36 with single retries: the retry is one more exchange under the client's backoff. The player's racing is not in that figure.
+
+## The roofline
+
+The thread's time for a clean viewer-second of 165 kB, at 4,000 viewers and with the [shared-digest cipher](shared-digest-cipher.md):
+
+| Part | µs | Floor, µs | What sets the floor |
+| --- | --- | --- | --- |
+| Sending in the kernel | 72 | 72 | 5.5 segmented sends, their copy, and loopback's delivery |
+| QUIC's encryption | 44 | 35 | 115 packets at the library's 302 ns |
+| The link cipher | 18 | 18 | Taken as measured |
+| Copies | 12 | 0 | Both layers could seal in one buffer with headroom |
+| The carrier | 11 | | |
+| Receiving in the kernel | 3 | 3 | |
+| Links, feeds and the rest | 35 | | |
+| Total | 195 | 128 | |
+
+A thread passes up to about 78% utilization, because a keyframe adds a fifth to a second's bytes and the ramp's joins come on top. So the floor is about 6,000 viewers (computed).
+A join's profile is flat: the public-key operations of TLS and of the link take about 160 µs each, and quinn-proto about as much (Zen 5, without link-time optimization).
+
+## SRS and WebSocket
+
+On a busy Zen 5 guest, three alternating runs each: SRS 6.0 with `mw_msgs 32` took 1.8 to 2.0 ms for a player-second at 200 players, and saturated its core and delivered no frame in time at 550.
+Our thread took 0.31 to 0.41 ms for a clean browser-second at 2,200, in six runs without the shared-digest cipher. All six missed the scenario's bounds, with a load generator that was 0.3 to 2 s late on its two CPUs.
+So this compares CPU time, and not capacities.
+
+Over WebSocket, one Zen 3 thread sent 1,500 SDK viewers the whole stream at 75% utilization. That was on loopback without delay, where TCP is cheapest, but the thread also paid for waking each viewer's thread.
