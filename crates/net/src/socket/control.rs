@@ -10,8 +10,8 @@ use libc::c_int;
 const HEADER_LENGTH: usize = size_of::<libc::cmsghdr>();
 /// The alignment of `CMSG_ALIGN`.
 const ALIGNMENT: usize = size_of::<usize>();
-/// Holds an `in6_pktinfo` or a `timespec`, and one integer, with their headers.
-const CAPACITY: usize = 64;
+/// Holds an `in6_pktinfo`, a `timespec` and one integer, with their headers.
+const CAPACITY: usize = 96;
 
 /// The type of a control message's value.
 ///

@@ -176,7 +176,7 @@ impl Socket {
         }
     }
 
-    /// Makes the kernel record when it receives each datagram. Only a client's socket has room for that control message.
+    /// Makes the kernel record when it receives each datagram.
     pub fn enable_timestamps(&mut self) -> io::Result<()> {
         set_option::<c_int>(&self.socket, libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, &1)
     }
