@@ -12,11 +12,13 @@ const MAX_CREDIT: Duration = Duration::from_millis(8);
 pub struct HandshakePacer {
     interval: Duration,
     next_time: Instant,
+    /// The handshakes since the owner last took this count.
+    pub started_count: usize,
 }
 
 impl Default for HandshakePacer {
     fn default() -> Self {
-        Self { interval: Duration::from_secs_f64(1.0 / DEFAULT_RATE), next_time: Instant::ZERO }
+        Self { interval: Duration::from_secs_f64(1.0 / DEFAULT_RATE), next_time: Instant::ZERO, started_count: 0 }
     }
 }
 
@@ -37,5 +39,6 @@ impl HandshakePacer {
 
     pub fn record_handshake(&mut self, now: Instant) {
         self.next_time = self.next_time.max(now - MAX_CREDIT) + self.interval;
+        self.started_count += 1;
     }
 }

@@ -101,6 +101,8 @@ fn ephemeral_socket_reports_each_peer_in_its_own_address_family() {
 
 #[cfg(target_os = "linux")]
 mod linux {
+    use std::net::Ipv4Addr;
+
     use blindrelay_net::ShortPacketFilter;
 
     use super::*;
@@ -115,6 +117,16 @@ mod linux {
                 datagrams.iter().filter(|bytes| usize::from(bytes[1]) % 3 == index).cloned().collect();
             assert_eq!(receive_datagrams(socket, expected.len()).1, expected);
         }
+    }
+
+    #[test]
+    fn server_socket_with_timestamps_receives_merged_datagrams() {
+        let bind_server = || Socket::bind((Ipv4Addr::UNSPECIFIED, bind_loopback().local_address().port()).into());
+        let mut server = std::iter::repeat_with(bind_server).take(100).find_map(Result::ok).unwrap();
+        server.enable_timestamps().unwrap();
+        let datagrams = vec![build_datagram(1, 1200); 4];
+        send_datagrams(&mut bind_loopback(), (Ipv4Addr::LOCALHOST, server.local_address().port()).into(), &datagrams);
+        assert_eq!(receive_datagrams(&mut server, datagrams.len()).1, datagrams);
     }
 
     #[test]

@@ -253,9 +253,9 @@ impl RelayNode {
         self.capacity.load_meter.record_work(start, end);
     }
 
-    /// Returns the share of about the last 250 ms in which the worker's thread was working.
-    pub fn recent_utilization(&self) -> f64 {
-        self.capacity.load_meter.recent_utilization()
+    /// Records that the worker's thread has started `started_count` TLS handshakes, and returns how many it may start in a second.
+    pub fn update_tls_rate(&mut self, now: Instant, started_count: usize) -> f64 {
+        self.capacity.update_tls_rate(now, started_count)
     }
 
     /// Installs `tap` beneath link encryption.

@@ -16,12 +16,6 @@ use crate::{RelayConfig, RelayNode, RelayStats, WorkerAvailability};
 /// Under load a worker wakes once in this interval, not once for each datagram. See `journal/udp-io.md`.
 const COALESCING_QUANTUM: Duration = Duration::from_millis(2);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// TLS handshakes get the time that a worker has below this utilization, so a flood of them sheds no viewer.
-const MAX_HANDSHAKE_UTILIZATION: f64 = 0.94;
-/// The TLS handshakes per second for each unit of that spare utilization, and the bounds of the result.
-const SPARE_HANDSHAKE_RATE: f64 = 5000.0;
-const MIN_HANDSHAKE_RATE: f64 = 50.0;
-const MAX_HANDSHAKE_RATE: f64 = 1500.0;
 
 type EventLoop = blindrelay_net::EventLoop<WorkerTunnels>;
 
@@ -282,14 +276,10 @@ fn run_worker<W: Node + AsMut<RelayNode>>(
         node.as_mut().record_work(turn_start, get_now().instant);
         if let Some(tunnels) = event_loop.tunnels_mut() {
             let relay = node.as_mut();
-            tunnels.set_capacity(relay.accepts_viewers(), get_handshake_rate(relay.recent_utilization()));
+            let handshake_rate = relay.update_tls_rate(now.instant, tunnels.take_handshake_count());
+            tunnels.set_capacity(relay.accepts_viewers(), handshake_rate);
         }
     }
-}
-
-/// Returns how many TLS handshakes a worker with `utilization` starts in a second.
-fn get_handshake_rate(utilization: f64) -> f64 {
-    ((MAX_HANDSHAKE_UTILIZATION - utilization) * SPARE_HANDSHAKE_RATE).clamp(MIN_HANDSHAKE_RATE, MAX_HANDSHAKE_RATE)
 }
 
 /// Returns where workers reach each other. A socket on all interfaces answers its siblings from loopback.

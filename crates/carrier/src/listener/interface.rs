@@ -30,6 +30,9 @@ pub trait Listener {
     /// Sets how many TLS handshakes start in a second. Further clients wait. `rate` is positive.
     fn set_handshake_rate(&mut self, rate: f64);
 
+    /// Returns how many TLS handshakes have started since the last call.
+    fn take_handshake_count(&mut self) -> usize;
+
     /// Queues `datagrams` for the client of the session `id`, whatever their destination. They are dropped if that
     /// session is not open.
     fn queue_datagrams(&mut self, now: Instant, id: SessionId, datagrams: Transmit<'_>);

@@ -163,6 +163,10 @@ impl Listener for WebSocketListener {
         !self.ready_ids.is_empty()
     }
 
+    fn take_handshake_count(&mut self) -> usize {
+        std::mem::take(&mut self.pacer.started_count)
+    }
+
     fn set_handshake_rate(&mut self, rate: f64) {
         self.pacer.set_rate(rate);
     }

@@ -100,6 +100,10 @@ impl Listener for WebTransportListener {
         self.server.set_handshake_rate(rate);
     }
 
+    fn take_handshake_count(&mut self) -> usize {
+        self.server.take_handshake_count()
+    }
+
     fn queue_datagrams(&mut self, now: Instant, id: SessionId, datagrams: Transmit<'_>) {
         self.server.send_datagrams(now, id, datagrams, &mut self.outbox);
     }

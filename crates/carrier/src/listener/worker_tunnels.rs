@@ -60,6 +60,12 @@ impl WorkerTunnels {
         group.web_socket.into_iter().zip(switches).map(create_tunnels).collect()
     }
 
+    /// Returns how many TLS handshakes have started since the last call.
+    pub fn take_handshake_count(&mut self) -> usize {
+        let Listeners { web_transport, web_socket } = &mut self.listeners;
+        web_transport.as_mut().map_or(0, Listener::take_handshake_count) + web_socket.take_handshake_count()
+    }
+
     /// Sets whether the worker has room for a viewer, and how many TLS handshakes each carrier may start in a second.
     pub fn set_capacity(&mut self, accepts_viewers: bool, handshake_rate: f64) {
         self.switch.accepts_viewers = accepts_viewers;

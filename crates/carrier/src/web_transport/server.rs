@@ -91,6 +91,11 @@ impl Server {
         self.routes.len() >= MIN_SESSION_COUNT
     }
 
+    /// Returns how many handshakes have started since the last call.
+    pub fn take_handshake_count(&mut self) -> usize {
+        std::mem::take(&mut self.acceptor.pacer.started_count)
+    }
+
     /// Processes a UDP payload from `source`, which it may overwrite. An immediate reply goes to `outbox`.
     pub fn handle_packet(
         &mut self,

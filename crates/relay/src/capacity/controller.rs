@@ -15,6 +15,7 @@ use blindrelay_transport::{VideoLimit, ViewerRates};
 const SEND_WORK: f64 = 10_000.0;
 const RECEIVE_WORK: f64 = 5000.0;
 const HANDSHAKE_WORK: f64 = 300_000.0;
+const TLS_HANDSHAKE_WORK: f64 = 400_000.0;
 /// The work of a handshake together with the datagrams of the join that follows.
 const JOIN_WORK: f64 = 500_000.0;
 /// The work per second of a viewer's batches and reports at the longest send interval, without their bytes.
@@ -70,6 +71,8 @@ pub struct OperationRates {
     pub sends: f64,
     pub received_datagrams: f64,
     pub handshakes: f64,
+    /// They lower no limit, because anybody can cause them.
+    pub tls_handshakes: f64,
     pub call_bundles: f64,
     /// To all peers, and to viewers.
     pub bytes: f64,
@@ -223,8 +226,15 @@ impl AdmissionController {
     /// Returns the modelled work that the thread could do in a second, if it is busy enough to show that.
     fn update_speed(&mut self, sample: &LoadSample) -> Option<f64> {
         if let Some(utilization) = sample.utilization {
-            let OperationRates { sends, received_datagrams, handshakes, call_bundles, bytes, viewer_bytes } =
-                sample.operations;
+            let OperationRates {
+                sends,
+                received_datagrams,
+                handshakes,
+                tls_handshakes,
+                call_bundles,
+                bytes,
+                viewer_bytes,
+            } = sample.operations;
             let viewer_count = sample.viewer_count as f64;
             let modelled_work = call_bundles * CALL_BUNDLE_WORK + viewer_count * VIEWER_WORK + viewer_bytes;
             let work = sends * SEND_WORK + received_datagrams * RECEIVE_WORK + bytes;
@@ -233,7 +243,8 @@ impl AdmissionController {
             let excess_work = (work - modelled_work).max(0.0);
             let avoidable_work =
                 excess_work.min(self.join_work.max(handshakes * JOIN_WORK) + excess_work * (1.0 - interval_share));
-            let steady_share = (work - avoidable_work) / (work + handshakes * HANDSHAKE_WORK).max(1.0);
+            let handshake_work = handshakes * HANDSHAKE_WORK + tls_handshakes * TLS_HANDSHAKE_WORK;
+            let steady_share = (work - avoidable_work) / (work + handshake_work).max(1.0);
             let steady_utilization = utilization * steady_share * if sample.is_late() { LATE_FACTOR } else { 1.0 };
             let ViewerRates { base, granted_video, .. } = sample.viewer_rates;
             let audio_rate = viewer_bytes * base / (base + granted_video).max(1.0) / viewer_count.max(1.0);

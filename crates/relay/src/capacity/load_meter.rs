@@ -19,6 +19,7 @@ pub struct Period {
     pub send_count: usize,
     pub received_count: usize,
     pub handshake_count: usize,
+    pub tls_handshake_count: usize,
     pub busy_duration: Duration,
     /// The longest wait of a batch.
     pub lateness: Duration,

@@ -6,6 +6,7 @@ mod load_meter;
 mod survey;
 #[cfg(test)]
 mod tests;
+mod tls_budget;
 
 use std::time::Duration;
 
@@ -21,6 +22,7 @@ use self::controller::{AdmissionController, LoadSample, OperationRates};
 pub use self::controller::{AdmissionState, Limits};
 use self::load_meter::LoadMeter;
 use self::survey::Survey;
+use self::tls_budget::TlsBudget;
 use crate::RelayConfig;
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(250);
@@ -43,6 +45,7 @@ pub struct Capacity {
     controller: AdmissionController,
     limits: Limits,
     balancer: Balancer,
+    tls_budget: TlsBudget,
     last_update: Instant,
     update_count: u64,
     /// The endpoint's totals at that time: the bytes of each traffic class, and those under the configured egress.
@@ -59,6 +62,7 @@ impl Capacity {
             controller: AdmissionController::default(),
             limits: Limits::NONE,
             balancer: Balancer::default(),
+            tls_budget: TlsBudget::default(),
             last_update: now,
             update_count: 0,
             sent_lengths: [0; TRAFFIC_CLASS_COUNT],
@@ -87,6 +91,12 @@ impl Capacity {
         if self.load_meter.is_catching_up(now) || (self.limits.video.is_some() && lateness > MAX_SEND_INTERVAL) {
             endpoint.raise_send_interval(lateness);
         }
+    }
+
+    /// Records `started_count` TLS handshakes, and returns how many may start in a second.
+    pub fn update_tls_rate(&mut self, now: Instant, started_count: usize) -> f64 {
+        self.load_meter.period.tls_handshake_count += started_count;
+        self.tls_budget.update(now, started_count, self.load_meter.recent_utilization(), self.limits.handshake_interval)
     }
 
     fn get_slot_share(&self, config: &RelayConfig, viewer_count: usize) -> f64 {
@@ -168,6 +178,7 @@ impl Capacity {
                 sends: period.send_count as f64 / duration_s,
                 received_datagrams: period.received_count as f64 / duration_s,
                 handshakes: period.handshake_count as f64 / duration_s,
+                tls_handshakes: period.tls_handshake_count as f64 / duration_s,
                 call_bundles: f64::from(peers.call_bundle_count) / duration_s,
                 bytes: byte_rates.iter().sum(),
                 viewer_bytes: byte_rates[LinkRole::Viewer.get_config().traffic_class],

@@ -11,6 +11,7 @@ use blindrelay_proto::{Instant, Node, Now, Outbox};
 use blindrelay_relay::RelayNode;
 use rustc_hash::{FxBuildHasher, FxHashSet};
 
+use super::tunnels::QuicWork;
 use crate::actor::{Generator, ServerActor};
 
 /// Approximate costs on a server core, system calls included.
@@ -19,6 +20,10 @@ const TRANSMIT_COST: Duration = Duration::from_micros(4);
 const KILOBYTE_COST: Duration = Duration::from_nanos(400);
 /// It includes the signatures of the hello that follows.
 const HANDSHAKE_COST: Duration = Duration::from_micros(120);
+/// What QUIC adds: a handshake, a received packet, and a kilobyte that is sent.
+const TLS_HANDSHAKE_COST: Duration = Duration::from_micros(330);
+const QUIC_RECEIVE_COST: Duration = Duration::from_nanos(1500);
+const QUIC_KILOBYTE_COST: Duration = Duration::from_nanos(400);
 /// The first byte of a handshake response.
 const RESPONSE_PACKET_TYPE: u8 = 2;
 /// How long one turn may receive, and how long it may send.
@@ -62,6 +67,8 @@ pub(super) struct WorkerThread {
     slowdown: u32,
     input: VecDeque<(SocketAddr, Vec<u8>)>,
     work_end: Instant,
+    /// The time for QUIC that the next step pays.
+    quic_duration: Duration,
     /// The end of the current turn's sending phase.
     send_phase_end: Instant,
     /// The hashes of the responses so far. A repeated one costs no handshake.
@@ -74,6 +81,7 @@ impl WorkerThread {
             slowdown,
             input: VecDeque::new(),
             work_end: Instant::ZERO,
+            quic_duration: Duration::ZERO,
             send_phase_end: Instant::ZERO,
             response_hashes: FxHashSet::default(),
         }
@@ -86,8 +94,16 @@ impl WorkerThread {
         }
     }
 
+    pub fn record_quic_work(&mut self, work: QuicWork) {
+        let cost = TLS_HANDSHAKE_COST * work.handshake_count as u32
+            + QUIC_RECEIVE_COST * work.received_count as u32
+            + QUIC_KILOBYTE_COST * work.sent_length as u32 / 1000;
+        self.quic_duration += cost * self.slowdown;
+    }
+
     pub fn poll_timeout(&self, worker: &ServerActor<RelayNode>) -> Option<Instant> {
-        let timeout = if self.input.is_empty() { worker.poll_timeout()? } else { Instant::ZERO };
+        let is_idle = self.input.is_empty() && self.quic_duration < PHASE_DURATION;
+        let timeout = if is_idle { worker.poll_timeout()? } else { Instant::ZERO };
         Some(timeout.max(self.work_end))
     }
 
@@ -107,7 +123,7 @@ impl WorkerThread {
         if outbox.is_empty() {
             self.send_phase_end = now.instant;
         }
-        duration += self.compute_send_cost(outbox) * self.slowdown;
+        duration += self.compute_send_cost(outbox) * self.slowdown + std::mem::take(&mut self.quic_duration);
         worker.as_mut().record_work(local_start, local_start + duration);
         self.work_end = now.instant + duration;
     }

@@ -262,6 +262,14 @@ impl Process {
                         create_datagram_handler(now, &mut relay.workers, &mut relay.threads),
                     );
                     port.send(GATEWAY_SOCKET, outbox);
+                    for (index, (thread, worker)) in relay.threads.iter_mut().zip(&mut relay.workers).enumerate() {
+                        let (work, local_now) = (tunnels.take_work(index), worker.get_local_now(now).instant);
+                        thread.record_quic_work(work);
+                        tunnels.set_handshake_rate(
+                            index,
+                            worker.as_mut().update_tls_rate(local_now, work.handshake_count),
+                        );
+                    }
                 }
             }
             Self::Roster(roster) => roster.advance(now, outbox),

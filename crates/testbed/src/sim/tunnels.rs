@@ -12,9 +12,19 @@ use blindrelay_proto::{Counters, Entropy, Instant, Outbox};
 
 use crate::plan::{SESSION_LIMITS, create_certificate};
 
+/// What one worker has done for QUIC.
+#[derive(Clone, Copy, Default)]
+pub(super) struct QuicWork {
+    pub handshake_count: usize,
+    pub received_count: usize,
+    pub sent_length: usize,
+}
+
 pub(super) struct Tunnels {
     /// One for each worker.
     servers: Vec<(Server, TunnelSwitch)>,
+    /// Of each worker, since the last `take_work`.
+    work: Vec<QuicWork>,
     table: Arc<SessionTable>,
     /// The QUIC packets since the last `advance`.
     packets: Outbox,
@@ -27,7 +37,8 @@ impl Tunnels {
         let table = Arc::new(SessionTable::new(SESSION_LIMITS));
         let switches = TunnelSwitch::create_group((0..worker_count).map(|_| Box::new(|| {}) as WorkerWaker), &table);
         let servers = (0..worker_count).map(|index| Server::new(&config, index, table.clone(), entropy));
-        Self { servers: servers.zip(switches).collect(), table, packets: Outbox::default() }
+        let work = vec![QuicWork::default(); worker_count.into()];
+        Self { servers: servers.zip(switches).collect(), work, table, packets: Outbox::default() }
     }
 
     /// Passes each datagram in the QUIC `packet` to `handle_datagram`, with the index of its worker and its source.
@@ -42,6 +53,7 @@ impl Tunnels {
         let ([0x80..=0xff, _, _, _, _, _, steering_byte, ..] | [_, steering_byte, ..]) = *packet else { return };
         let index = usize::from(steering_byte) % self.servers.len();
         let (server, switch) = &mut self.servers[index];
+        self.work[index].received_count += 1;
         server.handle_packet(now, source, packet, &mut self.packets, &mut |id, event| {
             switch.handle_event((Carrier::WebTransport, id), event, |source, datagram| {
                 handle_datagram(index, source, datagram)
@@ -53,7 +65,10 @@ impl Tunnels {
     pub fn route_outbox(&mut self, now: Instant, index: usize, accepts_viewers: bool, outbox: &mut Outbox) {
         let (server, switch) = &mut self.servers[index];
         switch.accepts_viewers = accepts_viewers;
-        switch.route_outbox(outbox, |_, id, transmit| server.send_datagrams(now, id, transmit, &mut self.packets));
+        switch.route_outbox(outbox, |_, id, transmit| {
+            self.work[index].sent_length += transmit.contents.len();
+            server.send_datagrams(now, id, transmit, &mut self.packets)
+        });
     }
 
     /// Passes on what the workers have for each other, and appends all QUIC packets that are due to `outbox`.
@@ -76,6 +91,18 @@ impl Tunnels {
             transmit.datagrams().for_each(|packet| outbox.push(transmit.destination, packet));
         }
         self.packets.clear();
+    }
+
+    /// Returns what the worker `index` has done since the last call.
+    pub fn take_work(&mut self, index: usize) -> QuicWork {
+        QuicWork {
+            handshake_count: self.servers[index].0.take_handshake_count(),
+            ..std::mem::take(&mut self.work[index])
+        }
+    }
+
+    pub fn set_handshake_rate(&mut self, index: usize, rate: f64) {
+        self.servers[index].0.set_handshake_rate(rate);
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
