@@ -121,8 +121,9 @@ mod linux {
 
     #[test]
     fn server_socket_with_timestamps_receives_merged_datagrams() {
-        let bind_server = || Socket::bind((Ipv4Addr::UNSPECIFIED, bind_loopback().local_address().port()).into());
-        let mut server = std::iter::repeat_with(bind_server).take(100).find_map(Result::ok).unwrap();
+        let free_ports = std::iter::repeat_with(|| bind_loopback().local_address().port());
+        let mut server =
+            free_ports.take(100).find_map(|port| Socket::bind((Ipv4Addr::UNSPECIFIED, port).into()).ok()).unwrap();
         server.enable_timestamps().unwrap();
         let datagrams = vec![build_datagram(1, 1200); 4];
         send_datagrams(&mut bind_loopback(), (Ipv4Addr::LOCALHOST, server.local_address().port()).into(), &datagrams);
