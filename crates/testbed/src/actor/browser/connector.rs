@@ -25,6 +25,8 @@ const MAX_RACE_PENALTY_COUNT: usize = 3;
 const RACE_DELAY_MS: u64 = 700;
 const URGENT_INTERVAL_MS: u64 = 2400;
 const BACKGROUND_INTERVAL_MS: u64 = 100_000;
+const RESTART_INTERVAL_MS: u64 = 20_000;
+const MAX_RESTART_PENALTY_COUNT: usize = 4;
 const SILENCE_TIMEOUT_MS: u64 = 1000;
 const UNCLAIMED_TIMEOUT_MS: u64 = 5000;
 /// The player reconsiders its waiting requests at this interval.
@@ -232,7 +234,9 @@ impl Connector {
             return false;
         }
         if has_web_transport && has_failed {
-            return has_elapsed(now, self.last_start, BACKGROUND_INTERVAL_MS);
+            let interval_ms =
+                if pending_count < MAX_RESTART_PENALTY_COUNT { RESTART_INTERVAL_MS } else { BACKGROUND_INTERVAL_MS };
+            return has_elapsed(now, self.last_start, interval_ms);
         }
         let is_due = has_elapsed(now, self.last_urgent_start, URGENT_INTERVAL_MS);
         if is_due {
