@@ -86,7 +86,7 @@ struct Viewer {
 
 impl Viewer {
     fn new(index: u32, access: ViewerAccess, ports: Arc<[[u16; 2]]>) -> Result<Self> {
-        let browser = Browser::new(&access.bootstrap, ViewerNode::trust, Entropy::from_system());
+        let browser = Browser::new(&access.bootstrap, ViewerNode::trust, Entropy::from_system()).with_standby_tunnels();
         let config = ViewerConfig { access, trust: None, zone: None, last_position: None };
         let (now, wake_time) = (get_now(), get_now().instant + JOIN_INTERVAL * index);
         let mut node = ViewerNode::new(config, now, Entropy::from_system());

@@ -7,6 +7,7 @@
 mod carrier;
 mod fallback;
 mod slot;
+mod standby;
 #[cfg(test)]
 mod tests;
 
@@ -142,6 +143,8 @@ pub struct TunnelRouter {
     /// handshake, so targets of that kind go first.
     prefers_pins: Option<bool>,
     next_id: u32,
+    /// `Instant::MAX` for a client without standby tunnels.
+    next_standby_check: Instant,
     actions: VecDeque<TunnelAction>,
     entropy: Entropy,
     counters: Counters,
@@ -162,6 +165,7 @@ impl TunnelRouter {
             roster_fallbacks: Vec::new(),
             prefers_pins: None,
             next_id: 0,
+            next_standby_check: Instant::MAX,
             actions: VecDeque::new(),
             entropy,
             counters: Counters::default(),
@@ -222,6 +226,7 @@ impl TunnelRouter {
             now < route.last_used + IDLE_TIMEOUT || route.web_transport.id().or(route.web_socket.id()).is_some()
         });
         outbox.retain(|transmit| self.route_transmit(now, transmit));
+        self.probe_standby_tunnels(now);
         for group_index in 0..self.fallbacks.len() {
             if self.preferred_carrier == Carrier::Udp && self.fallbacks[group_index].take_probe(now) {
                 self.send_probes(group_index, outbox);
@@ -278,6 +283,9 @@ impl TunnelRouter {
     ) {
         let Some((address, route, carrier)) = self.find_tunnel(tunnel) else { return };
         route.get_slot(carrier).record_message();
+        if carrier == Carrier::WebTransport && is_response(message) {
+            return;
+        }
         let mut deliver = |datagram: &[u8]| handle_datagram(address, &mut datagram.to_vec());
         if carrier == Carrier::WebTransport {
             self.fallbacks[self.get_group_index(address)].record_answer(now);

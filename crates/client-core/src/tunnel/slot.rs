@@ -12,6 +12,9 @@ pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 /// An unused tunnel is closed after this time.
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(8);
+/// A standby tunnel is probed at the first interval, and at the second until it answers.
+const PROBE_INTERVAL: Duration = Duration::from_secs(5);
+const PROBE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// The wait after a failure starts at this and doubles.
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -63,6 +66,11 @@ impl Slot {
         let State::Closed { since } = self.state else { return false };
         let Some(doubling_count) = self.failure_count.checked_sub(1) else { return true };
         now >= since + max_retry_interval.min(MIN_RETRY_INTERVAL.saturating_mul(2_u32.saturating_pow(doubling_count)))
+    }
+
+    pub fn is_probe_due(&self, now: Instant) -> bool {
+        let State::Open { last_used, unanswered_since, .. } = self.state else { return false };
+        now >= last_used + if unanswered_since.is_some() { PROBE_RETRY_INTERVAL } else { PROBE_INTERVAL }
     }
 
     pub fn start_connecting(&mut self, now: Instant, id: TunnelId) {

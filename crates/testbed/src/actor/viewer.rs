@@ -23,7 +23,8 @@ fn create_host(shared: &mut Shared, now: Now, index: u32, instance: u32) -> Emul
     let zone = context.deployment.topology.get_zone(index);
     let access = shared.credentials.take_ticket(context, index);
     let is_browser = context.plan.is_browser(Member::Viewer(index));
-    let browser = is_browser.then(|| Browser::new(&access.bootstrap, ViewerNode::trust, shared.entropy.fork()));
+    let browser = is_browser
+        .then(|| Browser::new(&access.bootstrap, ViewerNode::trust, shared.entropy.fork()).with_standby_tunnels());
     let config = ViewerConfig { access, trust: None, zone, last_position: None };
     let mut host = EmulatedHost::new(context, Member::Viewer(index), instance.into(), now, |now| {
         ViewerNode::new(config, now, entropy)

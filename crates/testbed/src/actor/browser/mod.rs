@@ -34,6 +34,12 @@ impl<N: Node> Browser<N> {
         })
     }
 
+    /// Returns the browser of a viewer's page.
+    pub fn with_standby_tunnels(mut self: Box<Self>) -> Box<Self> {
+        self.router.enable_standby_tunnels();
+        self
+    }
+
     /// Processes a UDP payload from the gateway at `source`.
     pub fn handle_packets(&mut self, node: &mut N, now: Now, source: SocketAddr, packets: &mut [u8]) {
         self.received_count += 1;
