@@ -24,8 +24,11 @@ const URGENT_INTERVAL_MS = 2400;
 const PROBE_INTERVAL_MS = 15_000;
 /** The interval while the site is unreachable too. */
 const OFFLINE_INTERVAL_MS = 60_000;
-/** The interval for failed gateways while another works. It keeps at most 3 penalties. */
+/** The interval for failed gateways while another works. It keeps at most 3 penalties by itself. */
 const BACKGROUND_INTERVAL_MS = PENALTY_DURATION_MS / 3;
+/** It is this short below a count of penalties, so that a viewer returns to its zone soon after a relay has restarted. */
+const RESTART_INTERVAL_MS = 20_000;
+const MAX_RESTART_PENALTY_COUNT = 4;
 /** A carrier no longer works after this long without a message. */
 const SILENCE_TIMEOUT_MS = 1000;
 /** A working tunnel may lead to a relay that has lost the stream, so it does not count in this period after a frame. */
@@ -231,7 +234,8 @@ export class Connector {
     const isStalled =
       stallMs >= STALL_START_MS && stallMs < STALL_END_MS && this.#penaltyTimes.length < MAX_STALL_PENALTY_COUNT;
     if (hasWebTransport && !isStalled && this.#urlFailures.has(url)) {
-      return elapsedMs >= BACKGROUND_INTERVAL_MS || (stallMs >= STALL_START_MS && this.#takeProbePermit(url, now));
+      const intervalMs = pendingCount < MAX_RESTART_PENALTY_COUNT ? RESTART_INTERVAL_MS : BACKGROUND_INTERVAL_MS;
+      return elapsedMs >= intervalMs || (stallMs >= STALL_START_MS && this.#takeProbePermit(url, now));
     }
     if (elapsedMs >= OFFLINE_INTERVAL_MS) {
       return true;

@@ -34,6 +34,10 @@ impl Driver {
         Self { router, clock: Clock::default(), outbox: Outbox::default(), reported_carrier: None }
     }
 
+    pub fn enable_standby_tunnels(&mut self) {
+        self.router.enable_standby_tunnels();
+    }
+
     pub fn get_now(&mut self) -> Now {
         read_clock(&mut self.clock)
     }

@@ -37,6 +37,7 @@ impl Viewer {
     ) -> Result<Self, String> {
         let (access, site_trust) = read_access(ticket_text, manifest_text)?;
         let mut driver = Driver::new(&access.bootstrap, has_web_transport);
+        driver.enable_standby_tunnels();
         let config = ViewerConfig { access, trust: None, zone, last_position: None };
         let mut node = ViewerNode::new(config, driver.get_now(), Entropy::from_system());
         node.require_gateways();

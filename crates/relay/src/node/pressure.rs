@@ -21,7 +21,9 @@ const MAX_TOLERATED_LATENESS: Duration = Duration::from_millis(30);
 /// makes it later still. So its handshakes are further apart by this factor, and by at least this interval.
 const MAX_INPUT_BACKLOG: Duration = Duration::from_millis(100);
 const BEHIND_FACTOR: u32 = 4;
-const MIN_BEHIND_INTERVAL: Duration = Duration::from_millis(20);
+const MIN_BEHIND_INTERVAL: Duration = Duration::from_millis(5);
+/// A handshake that is overdue by up to this, which is about one turn of a busy worker, does not delay the next one.
+const MAX_HANDSHAKE_CREDIT: Duration = Duration::from_millis(5);
 /// A busy worker accepts this many handshakes for each free slot, because a viewer tries several relays at once. Further
 /// ones would only lead to a refusal.
 const HANDSHAKES_PER_SLOT: usize = 3;
@@ -61,10 +63,15 @@ impl RelayNode {
             {
                 return;
             }
-            _ if now.instant >= self.last_handshake + interval => 1,
+            _ if now.instant >= self.last_handshake + interval => {
+                let due_count = (now.instant - self.last_handshake).div_duration_f64(interval);
+                (due_count.min(1.0 + MAX_HANDSHAKE_CREDIT.div_duration_f64(interval)) as usize)
+                    .clamp(1, TURN_HANDSHAKE_COUNT)
+            }
             _ => return,
         };
-        self.last_handshake = now.instant;
+        self.last_handshake = (self.last_handshake + interval * handshake_count as u32)
+            .clamp(now.instant - MAX_HANDSHAKE_CREDIT, now.instant);
         let mut create_greeting = |request: &[u8]| {
             let key = <[u8; 16]>::try_from(request).map(|id| StreamKey::Broadcast(StreamId(id)));
             match key.ok().and_then(|key| self.streams.get(&key)) {

@@ -16,7 +16,7 @@ impl Endpoint {
             link.start_media(now, demand, layer);
             if link.config.is_batched {
                 let class = link.get_class();
-                self.budget.admit_feed(now, &mut link.controller, class);
+                self.budget.admit_feed(now, &mut link.controller, class, link.join_end == Instant::ZERO);
             }
         }
     }
