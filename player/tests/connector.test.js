@@ -104,6 +104,12 @@ test("dead gateways beside a working one do not delay a later failover", async (
   assert.ok(throttleMs < 500, `${throttleMs} ms`);
 });
 
+test("a playing page returns to a gateway that has restarted after 15 s", async (context) => {
+  const options = { outageMs: 15_000, hasTunnel: true, hostCount: 2, hasFrames: () => true };
+  const { resumeMs } = await simulateOutage(context, options);
+  assert.ok(resumeMs < 10_000, `${resumeMs} ms`);
+});
+
 test("a page whose relay loses the stream retries a gateway that has failed before", async (context) => {
   const hasFrames = (/** @type {number} */ timeMs) => timeMs < 20_000;
   const { resumeMs } = await simulateOutage(context, { outageMs: 20_000, hasTunnel: true, hasFrames });

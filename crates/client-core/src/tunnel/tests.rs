@@ -105,6 +105,8 @@ impl Network {
             TunnelAction::Send { tunnel, message } => {
                 let (carrier, is_known) = self.tunnels[&tunnel];
                 if is_known && self.working_carriers.contains(&carrier) {
+                    let message =
+                        if ManifestResponder::is_request(&message) { self.answer_probe(&message) } else { message };
                     self.router.handle_message(self.now, tunnel, &message, |source, datagram| {
                         assert_eq!(datagram, b"ping");
                         sources.insert(source);
@@ -133,6 +135,22 @@ fn client_falls_back_and_returns_without_a_second_outage() {
         network.run(20_000, &[]);
         assert!(network.tunnels.is_empty() && network.router.routes.is_empty());
     }
+}
+
+#[test]
+fn standby_tunnel_stays_open_while_it_answers_and_the_client_is_active() {
+    let mut network = Network::new(Carrier::WebTransport, &["https"], &[Carrier::WebTransport]);
+    network.router.enable_standby_tunnels();
+    network.run(100, &[1, 2]);
+    network.run(60_000, &[1]);
+    assert_eq!(network.run_step(&[2]), [get_address(2)].into());
+    assert_eq!(network.opened_urls.len(), 2);
+
+    network.tunnels.last_entry().unwrap().get_mut().1 = false;
+    network.run(11_000, &[1]);
+    assert_eq!(network.tunnels.len(), 1, "the tunnel to a restarted gateway is still open");
+    network.run(20_000, &[]);
+    assert!(network.tunnels.is_empty());
 }
 
 #[test]

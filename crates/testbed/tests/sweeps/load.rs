@@ -323,6 +323,23 @@ fn last_relay_takes_a_burst_of_resumptions_for_no_overload() {
     });
 }
 
+/// The last relay has time for the video of about 120 browsers, but not for that and the resumptions' TLS and cached video.
+#[test]
+fn browsers_resume_within_3_s_at_a_last_relay_near_its_cpu_limit() {
+    let text = "name = 'survivor'\nseed = 1\nduration_s = 20\ncluster = { relay_count = 3, roster_count = 1 }
+        simulator = { relay_slowdown = 28 }\nmedia.m = { audio_kbps = 32, video_kbps = 1200 }
+        link.s = { loss_percent = 5, rtt_ms = 20 }\nlink.l = { loss_percent = 20, rtt_ms = 80, jitter_ms = 10 }
+        network = { backbone = 's', publisher = 's', clients = { s = 0.5, l = 0.5 }, carriers = { webtransport = 1 } }
+        broadcast = [{ name = 'b', media = 'm', ramp_s = 4, viewer_count = 100 }]
+        event = [{ at_s = 13, action = 'kill', target = 'relay:random', count = 2 }]";
+    let mut scenario = Scenario::parse(text).unwrap();
+    for seed in 1..=3 {
+        scenario.seed = seed;
+        let report = simulate(&scenario, &FaultConfig::default()).report;
+        assert!(report.viewers.total.resume_ms.max.is_some_and(|resume_ms| resume_ms <= 3000), "{report}");
+    }
+}
+
 /// The host withholds the thread's CPU for 100 of every 250 ms, which leaves the time for the audio of about 700 viewers.
 #[test]
 fn full_relay_on_a_contended_host_keeps_everyone_playing() {
