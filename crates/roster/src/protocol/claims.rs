@@ -28,8 +28,9 @@ struct Step {
     digest: u64,
     /// The hello ID and the tag of a claim.
     claim: Option<([u8; 16], ClaimTag)>,
-    /// The nodes that have called the claim exclusive.
+    /// The nodes that have called the claim exclusive, and those that have reported it without that.
     exclusive_slots: SlotSet,
+    shared_slots: SlotSet,
 }
 
 /// A subscriber with a claim that has not been released.
@@ -83,7 +84,8 @@ impl ClaimLog {
             }
             self.first_number += 1;
         }
-        self.steps.push_back(Step { digest: extend_digest(digest, input), claim, exclusive_slots: SlotSet::default() });
+        let [exclusive_slots, shared_slots] = [SlotSet::default(); 2];
+        self.steps.push_back(Step { digest: extend_digest(digest, input), claim, exclusive_slots, shared_slots });
         number
     }
 
@@ -145,18 +147,27 @@ impl ClaimLog {
         last_step.is_some_and(|step| step.digest == state.digest)
     }
 
-    /// Applies the `report` of the node in `slot` to the claims with `numbers`, all of which that node was sent.
+    /// Applies the `report` of the node in `slot` to the claims with `numbers`, which that node covers. It may not have
+    /// been sent a change that the log has forgotten since, so its report makes no such claim exclusive.
     pub fn handle_report(&mut self, slot: usize, report: &ClaimReport, numbers: std::ops::Range<u64>) {
-        let [start, end] = [report.start.max(numbers.start).min(numbers.end), numbers.end]
+        let [start, end] = [numbers.start.min(numbers.end), numbers.end]
             .map(|number| number.saturating_sub(self.first_number).min(self.steps.len() as u64) as usize);
-        for step in self.steps.range_mut(start..end) {
-            step.exclusive_slots.set(slot, step.claim.is_some_and(|(_, tag)| !report.shared.contains(&tag)));
+        for (step, number) in self.steps.range_mut(start..end).zip(self.first_number + start as u64..) {
+            if number >= report.start && self.changes.contains_key(&number) {
+                step.exclusive_slots.set(slot, step.claim.is_some_and(|(_, tag)| !report.shared.contains(&tag)));
+            }
+            step.shared_slots.set(slot, !step.exclusive_slots.contains(slot));
         }
     }
 
     /// Forgets the reports, because the slots name other nodes now.
     pub fn clear_reports(&mut self) {
-        self.steps.iter_mut().for_each(|step| step.exclusive_slots = SlotSet::default());
+        self.steps.iter_mut().for_each(|step| (step.exclusive_slots, step.shared_slots) = Default::default());
+    }
+
+    /// Returns how many nodes have reported the claim `number` without calling it exclusive.
+    pub fn count_shared_reports(&self, number: u64) -> usize {
+        self.get_step(number).map_or(0, |step| step.shared_slots.len())
     }
 
     /// Returns how many nodes have called the claim `number` exclusive.

@@ -26,6 +26,9 @@ pub const MAX_LOOKUP_COUNT: usize = 8192;
 /// A node that is this far behind a majority makes no lookup ready. Otherwise a dead node that covered all subscribers
 /// would keep the ready lookups ahead of a live node that must be sent each one, and the view time would stop.
 const MAX_READINESS_LAG: Duration = Duration::from_millis(500);
+/// A claim waits this long for the nodes that could still make it exclusive. Otherwise one restarted node in the first
+/// majority would cost the joiner its cached keyframe.
+const CLAIM_REPORT_TIMEOUT: Duration = Duration::from_millis(150);
 
 /// What a feed held when the node answered a probe.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -96,6 +99,8 @@ pub struct ViewTracker {
     lookups: LookupLog,
     /// Present if other key distributors may serve the channel.
     claims: Option<ClaimLog>,
+    /// The claims below this number wait for further reports until a probe is sent at this time.
+    claim_deadline: (u64, Instant),
     /// The lookups with lower numbers are ready: every view time covers their subscribers.
     ready_count: u64,
     /// Whether a lookup that was not ready at once has become ready since the last event about that.
@@ -122,6 +127,7 @@ impl ViewTracker {
             nonce_chain: watcher,
             probes: VecDeque::new(),
             claims: None,
+            claim_deadline: (0, Instant::ZERO),
             lookups: LookupLog::default(),
             ready_count: 0,
             has_completed_lookups: false,
@@ -207,8 +213,14 @@ impl ViewTracker {
             Clearance::Pending
         } else if claims.count_exclusive_reports(number) >= get_majority(self.sources.len()) {
             Clearance::Exclusive
-        } else {
+        } else if self.sources.len() - claims.count_shared_reports(number) < get_majority(self.sources.len()) {
             Clearance::Shared
+        } else {
+            let probe_time = self.probes.front().map_or(Instant::ZERO, |(_, send_time)| *send_time);
+            if number >= self.claim_deadline.0 {
+                self.claim_deadline = (self.ready_count, probe_time + CLAIM_REPORT_TIMEOUT);
+            }
+            if probe_time < self.claim_deadline.1 { Clearance::Pending } else { Clearance::Shared }
         }
     }
 
@@ -304,7 +316,12 @@ impl ViewTracker {
             }
             if page.coverage > feed.reported_coverage {
                 feed.chain_state = report.state;
-                claims.handle_report(slot, report, self.ready_count..count);
+                // A node that answers after the majority reports claims that are ready already.
+                let first_number = match feed.reported_coverage {
+                    Coverage::Lookups(previous_count) => previous_count.min(self.ready_count),
+                    Coverage::All => self.ready_count,
+                };
+                claims.handle_report(slot, report, first_number..count);
             }
             feed.covers_all |= report.covers_all;
         }

@@ -29,11 +29,15 @@ impl Node {
 
     /// Answers a probe of `view`, and returns its request.
     fn answer_probe(&mut self, view: &mut ViewTracker) -> FeedRequest {
+        self.answer_probe_in_slot(view, 0)
+    }
+
+    fn answer_probe_in_slot(&mut self, view: &mut ViewTracker, slot: usize) -> FeedRequest {
         self.now += Duration::from_millis(1);
         view.start_probe(self.now);
-        let request = view.create_request(0, 32);
+        let request = view.create_request(slot, 32);
         let page = self.feeds.read_page(self.now, &Table::default(), &CHANNEL, &request, 32);
-        view.handle_page(0, Some(self.now), page, false);
+        view.handle_page(slot, Some(self.now), page, false);
         while view.poll_event().is_some() {}
         request
     }
@@ -53,10 +57,31 @@ impl Node {
 }
 
 fn create_view(watcher: u64) -> ViewTracker {
+    create_view_of_nodes(1, watcher)
+}
+
+fn create_view_of_nodes(node_count: usize, watcher: u64) -> ViewTracker {
     let root = ChannelRoot::derive(&Identity::generate(&mut Entropy::from_seed(1)));
-    let mut view = ViewTracker::new(1, watcher);
+    let mut view = ViewTracker::new(node_count, watcher);
     view.enable_claims(root.derive_channel_secret(&CHANNEL).derive_claim_key());
     view
+}
+
+#[test]
+fn claim_with_a_restarted_node_in_its_first_majority_waits_briefly_for_the_last_node() {
+    for (last_slot, expected_clearance) in [(2, Clearance::Exclusive), (1, Clearance::Shared)] {
+        let mut nodes = [Node::start(Node::new().now), Node::new(), Node::new()];
+        let mut view = create_view_of_nodes(3, 1);
+        let applicant = nodes[0].create_applicant();
+        view.check_applicant(&applicant);
+        for slot in [0, 0, 0, 1, 1, 1] {
+            nodes[slot].answer_probe_in_slot(&mut view, slot);
+        }
+        assert_eq!(view.check_applicant(&applicant), Clearance::Pending);
+        nodes[1].now += Duration::from_millis(200);
+        (0..3).for_each(|_| drop(nodes[last_slot].answer_probe_in_slot(&mut view, last_slot)));
+        assert_eq!(view.check_applicant(&applicant), expected_clearance);
+    }
 }
 
 #[test]
