@@ -42,3 +42,8 @@ with, the immutable symbols of a batch, and a debug build checks each one.
 
 No primitive is new: the tag and the counter mode are the two halves of the vectorized RFC 8452. Tests compare each with libraries, and the whole with a transcription of the
 [specification](../docs/protocol.md#datagrams). CPUs without VAES, and browsers, use libraries for both.
+
+## Review
+
+A model that did not design it checked the argument against `digest_siv.rs` and the link's key derivation: the two keys are disjoint parts of one KDF output, the prefix has a fixed length,
+the packet type is in the nonce, and a failed opening erases the plaintext. It found no fault. It did not read the vectorized halves again.

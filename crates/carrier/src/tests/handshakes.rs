@@ -38,10 +38,11 @@ fn client_acknowledges_every_tenth_packet_and_each_of_four_after_a_gap() {
 
 #[test]
 fn handshakes_at_20_percent_loss_rarely_take_over_a_second() {
-    let durations: Vec<_> = (0..1000).map(|seed| Network::new(seed, 20).connect_client()).collect();
+    // QUIC draws numbers that no seed fixes, so the sample must be large for the bound of 0.5%.
+    let durations: Vec<_> = (0..4000).map(|seed| Network::new(seed, 20).connect_client()).collect();
     let [slow_count, late_count] =
         [1, 3].map(|limit_s| durations.iter().filter(|duration| **duration > Duration::from_secs(limit_s)).count());
-    assert!(slow_count < 80 && late_count < 5, "{slow_count} handshakes took over 1 s, and {late_count} over 3 s");
+    assert!(slow_count < 320 && late_count < 20, "{slow_count} handshakes took over 1 s, and {late_count} over 3 s");
 }
 
 #[test]
