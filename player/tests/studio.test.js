@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { after, test } from "node:test";
 
 import { PlayerPage } from "./browser.js";
-import { CallPage, LAPTOP, REPORTER, SOURCE, launchChromium } from "./call-page.js";
+import { CallPage, LAPTOP, PHONE, REPORTER, SOURCE, launchChromium } from "./call-page.js";
 import { BINARY, Cluster, PLAYER_DIRECTORY, Process, waitUntil } from "./cluster.js";
 import { StudioPage } from "./studio-page.js";
 
@@ -120,8 +120,10 @@ test("an editor replaces a broadcast, stays on air when hidden or reloaded, and 
   const player = await openPlayer(context, await cluster.createLink("ada"));
   const studio = (await StudioPage.openStudio(browser, cluster, installFakeScreen)).closeAfter(context);
   await studio.pressButton("Go live");
+  await studio.page.setViewportSize(PHONE.viewport);
   await studio.waitForState("occupied", "Another broadcast is running on this channel");
   assert.equal(command.child.exitCode, null);
+  await studio.page.setViewportSize(LAPTOP.viewport);
   await studio.pressButton("Replace it");
   await studio.waitForState("live", "On air");
   await command.exit;
@@ -139,6 +141,9 @@ test("an editor replaces a broadcast, stays on air when hidden or reloaded, and 
     studio.page.evaluate((color) => Reflect.get(window, "showColor")(color), color);
   await studio.pressButton("Share screen");
   await studio.waitForText("#screen", "Stop sharing");
+  // The shared screen could show this page.
+  await studio.page.waitForSelector("#question-list", { state: "hidden" });
+  await studio.waitForText("#exposure", "stays hidden");
   await studio.setHidden(true);
   for (const [color, expected] of Object.entries({ blue: "bb", red: "rr" })) {
     await waitUntil(

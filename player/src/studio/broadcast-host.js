@@ -85,6 +85,7 @@ export class BroadcastHost {
   setPublisher(publisher) {
     this.#setHasProgram(false);
     this.#publisher = publisher;
+    this.#statusTime = performance.now() + STATUS_INTERVAL_MS;
     this.#driver.setClient(publisher);
   }
 

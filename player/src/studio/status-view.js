@@ -5,6 +5,8 @@
 import { CARRIER_TEXTS } from "../call/panel.js";
 import { createElement, getElement, setShown, setText } from "../dom.js";
 
+/** Below this, the highest rendition of a camera has at most 360 lines. */
+const MIN_GOOD_BITRATE = 750_000;
 /** @type {Record<string, string>} */
 const HEALTH_TEXTS = {
   good: "Your connection is good",
@@ -44,7 +46,9 @@ export class StatusView {
     setText("loss", uplink ? formatPercent(uplink.loss) : "–");
     setText("round-trip", uplink ? `${Math.round(uplink.roundTripMs)} ms` : "–");
     setText("connection", uplink ? `Through the relay ${uplink.relay}, over ${CARRIER_TEXTS[status.carrier]}.` : "");
-    const health = uplink?.health ?? "none";
+    // The link carries all that it gets once the encoders have followed it down.
+    const isReduced = uplink?.health === "good" && Number(status.renditions[0]?.bitrate) < MIN_GOOD_BITRATE;
+    const health = isReduced ? "limited" : (uplink?.health ?? "none");
     getElement("health", HTMLElement).className = health;
     setText("health", HEALTH_TEXTS[health] ?? health);
     const advice =
