@@ -13,6 +13,21 @@ Each zone has 7 CPUs and a link of 500 Mbit/s. One zone loses two of its three r
 | A: `973e4595` | 4,637; 19.9 s | 6,559; never | 82.95%; 50.7% | 106 / 4,030 ms |
 | B: fixes 1 and 2 | 285; 6.8 s | 2,224; never | 98.75%; 3.5% | 26 / 875 ms |
 | C: also 3, 4 and [cheaper QUIC](quic-sender.md) | 324; 5.4 s | 523; 20.8 s | 99.958%; 0.09% | 49 / 805 ms |
+| D: also 5 and the [cheaper link cipher](shared-digest-cipher.md) | 0; 2.1 s | 0; 2.8 s | 99.965%; 0.06% | 43 / 646 ms |
+| E: also 6. The two relays are drawn from all zones | 0; 2.2 s | 0; 2.7 s | 99.968%; 0.06% | 45 / 679 ms |
+
+All runs have seed 52. **None passed.** D and E missed these, and met every other bound:
+
+| Build | P5 | Resumption p99; bound 1,500 ms | After the restart, p99; bound 1,200 ms | Slowest join; bound 4,000 ms |
+| --- | --- | --- | --- | --- |
+| D | One join: 3,034 ms beside the publisher's outage | **1,567** | 1,046 | **4,034** |
+| E | Two joins or call setups. The slowest, 3,384 ms, is of a call that began 0.2 s before the relays' death, at 20% loss | **1,515** | **1,348** | 2,778 |
+
+None of E's misses is traced. Its relays dropped 102,000 datagrams at full sockets, and D's none to speak of. E also has the rule that joiners' handshakes
+yield to late batches. The generator takes 18.5 of the zones' 28 CPUs and the relays 6, and its lag is just under the 50 ms from which it limits the timings.
+
+**The whole night has not been run.** The fifth still shows faults that need no more machines. The question for 21 machines is then whether the bounds hold when several
+zones lose relays together, the relay tree is deeper, and each of four distributors serves 10,000 viewers.
 
 ## Bottlenecks
 
@@ -28,6 +43,10 @@ Each zone has 7 CPUs and a link of 500 Mbit/s. One zone loses two of its three r
    It is now 20 s below four penalties. Evidence from a relay would be better than any timer, and is not built.
 5. **The last relay then admitted only 400 a second.** It ran at most one link handshake in a turn of about 4 ms. And each resumption's cached video, about 2 s of it,
    cost more than its handshakes and made batches late, which slowed the handshakes fourfold. After 2 s of that queue, the controller took the video of most viewers.
+6. **For 15 s after two roster nodes restarted, most joins waited for a keyframe.** Such a node calls no [claim](key-distributors.md#earlier-runs-rule-10) exclusive, and the first
+   majority decided: nine of the ten majorities of five include one of the two. A claim now waits up to 150 ms while the other nodes could still make it exclusive.
+   The joins' p99 fell from 1,956 to 1,149 ms. My first version counted any late report, which is unsafe: a node that lags is not sent a subscriber's repeated claim once a majority has it.
+   A report now counts only for a change that the log still holds. The model was not run again.
 
 The simulator now charges a relay for QUIC, and reproduces the last relay at a tenth of the size. With two zones of 200 viewers, `relay_slowdown = 14` and three seeds:
 
@@ -39,3 +58,7 @@ The simulator now charges a relay for QUIC, and reproduces the last relay at a t
 | **The same only for resumptions, while handshakes wait** | 2.0, 1.9, 2.0 | 9.0, 2.6, 4.0 |
 
 The last rule is narrower so that a joiner at a busy relay still gets its keyframe at once. The video of 200 takes about 80% of that thread, so a large keyframe can still exceed it.
+
+A thread that has video for about 240 of its 600 viewers kept everyone playing, and at least 215 with video, on 12 fresh seeds with build E. On one of them a join took 3.8 s.
+I traced the earlier dip to the controller, which lowers the speed by a third in each of three late updates. That rule is unchanged: a lower video target (82%), and an
+earlier but smaller cut, were no better on three seeds.
