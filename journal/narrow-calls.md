@@ -83,7 +83,8 @@ age in units of 2 ms instead of 16 gains 12 ms, which matters at that edge. Long
   at 500 kbit/s, 12 runs had stalls of up to 1.4 s and 1,479 frames of 1,500 at worst. Near the last limit a probe now exceeds what arrives by a quarter: 1,497 at worst in 14 runs.
   Viewers keep the fast probe, because P5 needs it and it delays only them.
 - **Transfers** grew until they saw their own queue. They now stay within 70% of the links' measured rate, less the live media. The audio's p99 delay fell from 220 to 80 ms at
-  300 kbit/s, where the file gets 93 kbit/s instead of 147, and from 200 to 160 ms at 2 Mbit/s. At 150 kbit/s, one of five calls had lost 40 frames, and none does.
+  300 kbit/s, where the file gets 93 kbit/s instead of 147, and from 200 to 160 ms at 2 Mbit/s. At 150 kbit/s with jitter, one of ten calls still loses 14 frames.
+  A fixed limit kept one transfer at 56 kbit/s of 2,000, because jitter spreads trains and a link that is never filled measures no more. So it grows slowly, and ends at 20 ms of jitter.
 - **Failed:** taking the delay at the lowest rate as a transfer's baseline gave it 130 to 820 kbit/s under 150 ms of jitter, but delayed the audio by up to 940 ms. With the limit above it got 19 to 228.
 
 ## Open

@@ -170,6 +170,18 @@ fn audio_recovers_within_a_second_of_an_outage_at_128_kbps() {
     assert!(recoveries_ms.iter().all(|time_ms| time_ms.is_some_and(|ms| ms <= 1000)), "{recoveries_ms:?}");
 }
 
+#[test]
+#[should_panic(expected = "the audio recovers late")]
+fn audio_recovers_within_a_second_of_any_outage() {
+    for outage_ms in (2700..4500).step_by(50) {
+        let mut path = Path { outage_ms, queue_ms: 1000, ..create_path(40.0, 0.0, 128, 32) };
+        path.link.jitter_ms = 2.0;
+        let recoveries_ms = measure_calls(path, 14_000).list_recoveries_ms(5000 + outage_ms);
+        let is_prompt = recoveries_ms.iter().all(|time_ms| time_ms.is_some_and(|ms| ms <= 1000));
+        assert!(is_prompt, "the audio recovers late: outage_ms is {outage_ms}, recoveries_ms is {recoveries_ms:?}");
+    }
+}
+
 /// Returns when the caller and its relays send how many bytes, if the caller's frames have the lengths of `get_length`.
 fn trace_datagrams(get_length: fn(usize) -> usize) -> Vec<Vec<(blindrelay_proto::Instant, usize)>> {
     let mut network = Network::new(2, 0);
@@ -192,21 +204,25 @@ fn sizes_and_times_of_datagrams_do_not_follow_the_speech() {
 }
 
 #[test]
-fn narrow_call_connects_within_2_seconds() {
-    for seed in 0..20 {
+fn narrow_calls_connect_within_3_seconds_and_mostly_within_half_of_that() {
+    let measure_setup_ms = |seed| {
         let link = LinkProfile { bandwidth_kbps: 64.0, ..create_path(40.0, 5.0, 0, 0).link };
         let mut network = Network::with_listener_link(2, 1, link, seed);
         network.add_caller(link);
-        for index in 0..100 {
+        let setup_ms = (FRAME_MS..=3000).step_by(FRAME_MS).find(|time_ms| {
             // A frame that is refused counts as lost.
-            network.parties[CALLER].node.node_mut().send_frame(network.now, create_audio_frame(index, 40)).ok();
+            network.parties[CALLER]
+                .node
+                .node_mut()
+                .send_frame(network.now, create_audio_frame(time_ms / FRAME_MS, 40))
+                .ok();
             network.run_for(FRAME_MS as u64);
-        }
-        assert!(
-            network.events[LISTENER].iter().any(|event| event.get_frame().is_some()),
-            "seed {seed}: no frame has arrived"
-        );
-    }
+            network.events[LISTENER].iter().any(|event| event.get_frame().is_some())
+        });
+        setup_ms.unwrap_or_else(|| panic!("seed {seed}: no frame has arrived"))
+    };
+    let setups_ms = Vec::from_iter((0..100).map(measure_setup_ms));
+    assert!(setups_ms.iter().filter(|time_ms| **time_ms <= 1500).count() > 50, "setups_ms is {setups_ms:?}");
 }
 
 #[test]

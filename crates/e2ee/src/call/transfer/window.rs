@@ -35,6 +35,10 @@ const MAX_JITTER: Duration = Duration::from_millis(300);
 /// A receipt raises the rate by a share that starts at `GROWTH_STEP` after a queue, and rises by as much up to `MAX_GROWTH`.
 const GROWTH_STEP: f64 = 0.03;
 const MAX_GROWTH: f64 = 0.2;
+/// A link measures a higher rate only if it is filled, so after `t` at `max_rate` that has doubled `(t / this)²` times.
+const CEILING_GROWTH_DURATION: Duration = Duration::from_secs(90);
+/// More jitter spreads the trains from which links measure their rate, so `max_rate` does not apply.
+const MAX_CEILING_JITTER: Duration = Duration::from_millis(20);
 /// A paced segment has the bytes of this time, and the pacer makes up for as much lateness.
 const SEGMENT_DURATION: Duration = Duration::from_millis(40);
 /// About the bytes that a segment and its receipt add to the path.
@@ -54,6 +58,8 @@ pub struct SendWindow {
     rate: Option<f64>,
     /// What the links' measured rates leave beside the live media.
     pub max_rate: Option<f64>,
+    /// For how long that has limited the segments since the last decrease.
+    capped_duration: Duration,
     /// `None` stands for `MAX_GROWTH`.
     growth: Option<f64>,
     last_decrease: Option<Instant>,
@@ -87,7 +93,13 @@ impl SendWindow {
     }
 
     fn get_rate(&self) -> f64 {
-        self.rate.unwrap_or(INITIAL_RATE).min(self.max_rate.unwrap_or(f64::INFINITY).max(INITIAL_RATE))
+        self.rate.unwrap_or(INITIAL_RATE).min(self.get_ceiling())
+    }
+
+    fn get_ceiling(&self) -> f64 {
+        let growth = self.capped_duration.div_duration_f64(CEILING_GROWTH_DURATION).powi(2).exp2();
+        let max_rate = self.max_rate.filter(|_| self.jitter <= MAX_CEILING_JITTER);
+        max_rate.map_or(f64::INFINITY, |rate| rate.max(INITIAL_RATE) * growth)
     }
 
     /// Records a receipt for `length` bytes. Its newest segment took `round_trip`, and followed `flight_length` bytes.
@@ -117,7 +129,7 @@ impl SendWindow {
         }
         if queue_delay > HIGH_QUEUE_DELAY && self.last_decrease < Some(now - round_trip) {
             self.rate = Some((self.get_rate() / 2.0).max(MIN_RATE));
-            self.last_decrease = Some(now);
+            (self.last_decrease, self.capped_duration) = (Some(now), Duration::ZERO);
         } else if queue_delay < LOW_QUEUE_DELAY && is_rate_limited {
             let growth = self.growth.map_or(MAX_GROWTH, |growth| MAX_GROWTH.min(growth + GROWTH_STEP));
             // What passes for jitter may be the start of a queue.
@@ -160,6 +172,9 @@ impl SendWindow {
 
     pub fn record_paced_segment(&mut self, now: Instant, length: usize) {
         let duration = Duration::from_secs_f64((length + SEGMENT_OVERHEAD) as f64 / self.get_rate());
+        if self.get_rate() >= self.get_ceiling() {
+            self.capped_duration += duration;
+        }
         self.release_time = self.release_time.max(now - SEGMENT_DURATION) + duration;
     }
 }
