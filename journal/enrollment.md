@@ -30,6 +30,19 @@ so a relay asks one listed relay first, the same for all. A thief can ignore tha
 
 A relay withdraws if more refuse than accept it, which repairs the split after a listed relay's restart. The first version counted refusals from before the withdrawal, and a waiting relay then never got a free slot.
 
+## Measurements
+
+On virtual time, 40 relays each have a viewer within 10 s, out of 240, and drain together without a lost frame. `tests/reproductions/broadcast/enrolled-relays BINARY 40 240 10` does the same
+with real processes, each enrolled relay in a network namespace. With a release build, all 284 processes on three CPUs of a busy machine, and audio only:
+
+| Of 8 runs | Result |
+| --- | --- |
+| Until every relay had served a viewer | 5.0 to 7.1 s |
+| Missing frames, of about 200,000 | 0 in four runs; 19, 108, 109 and 401 in the others |
+
+Three of the runs with a loss were traced. In two, viewers reported a stall and a gap before the drain, while the CPUs were saturated. In the third, a viewer reported during the drain that the
+relays were full, and lost 67 frames. An idle machine has not been measured. At optimization level 1, three runs took 8.5 to 15.9 s and lost up to 15,326 frames.
+
 ## What a thief tries
 
 | Attempt | Defence |

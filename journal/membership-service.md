@@ -39,5 +39,16 @@ windows of a few milliseconds. `membership::interleavings` pauses one request af
 | A removal that outlasted its lease took a later serial, and counted as a command's, so an active member lapsed | The serial is fixed before the lease is written. Recording it as the own serial was not enough, since a readmission in between raises it by 1 |
 | A paused renewal readmitted the subscriber after a newer lapse. It returned no link, but `import --reissue` then did | A request that has issued and then finds a lapse removes again |
 
-**Load.** Two instances, three roster nodes and the test share four CPUs of a busy machine, with 400,000 members, and an instance and a roster node are killed every 3 s.
-At 200 changes a second for 40 s, before those fixes, a request took 147 ms at the median and 940 ms at p99, with its retries. The target is a p99 of 500 ms for five minutes, and an idle machine has not been measured.
+**Load.** Two instances, three roster nodes and the test share three or four CPUs of a busy machine, with 400,000 members, and an instance and a roster node are killed every 3 s.
+Each change has up to two requests for a link beside it, and a quarter are repeated, so 200 changes are about 620 requests a second.
+
+| Run, at 200 changes a second | Median | p99, with retries |
+| --- | --- | --- |
+| 40 s, before those fixes | 147 ms | 940 ms |
+| 50 s on three CPUs, optimization level 1 | 283 ms | 1,269 ms |
+| 300 s on three CPUs, release build without LTO | 208 ms | 942 ms |
+
+The target is a p99 of 500 ms, and an idle machine has not been measured. In the long run, none of 32,447 void links was valid by the roster's registers, and all 36,100 others were; real viewers confirmed five of each.
+
+The guess that sequential fsyncs bound the delay was wrong there: one took 0.4 ms, and the CPUs were 96% busy. The profile is flat, with 46% in the roster nodes. A request makes many small roster operations in sequence,
+each with its own datagrams, and each write with its own signature. The coordinator merges only consecutive requests that wait, so merging all of one kind and table is the next thing to try.
