@@ -76,7 +76,10 @@ impl Caller {
         }
 
         // A transit path ends at a relay that the source cannot name, and a standby there would replace its bridge.
-        let current_path = paths.get_current().filter(|path| path.presence == Presence::Direct && session.has_call());
+        // The proposal of a standby would also void that of the current path, if it overtook that.
+        let current_path = paths
+            .get_current()
+            .filter(|path| path.presence == Presence::Direct && path.is_bridged && session.has_call());
         let Some(current_relay) = current_path.map(|path| path.relay) else { return };
         for path in paths.iter_mut().filter(|path| path.relay != current_relay) {
             let is_usable = healthy_links.contains(&path.link) || !connection.selector.is_proven(path.link);

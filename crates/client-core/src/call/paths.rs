@@ -147,7 +147,7 @@ impl PathSet {
 
     /// Forgets the choices of the previous call.
     pub fn reset_selection(&mut self, connection: &mut RelayConnection) {
-        self.current = None;
+        (self.current, self.has_returned) = (None, false);
         self.paths.iter_mut().for_each(|path| (path.suspicion_end, path.last_invalid_bundle) = (Instant::ZERO, None));
         self.loss_monitor = LossMonitor::default();
         self.standby_probe = StandbyProbe::default();
@@ -182,13 +182,15 @@ impl PathSet {
 
     /// Returns a bridged path in the reporter's zone for a call that has begun outside it, because the zone's best relay
     /// is down or has answered late. In the second case its path may be slow, and the call then does not move to it.
-    pub fn find_zone_path(&mut self, now: Instant, connection: &RelayConnection) -> Option<LinkId> {
+    /// That is the choice of the party that `is_source`, whereas either party undoes its own move after a short silence.
+    pub fn find_zone_path(&mut self, now: Instant, is_source: bool, connection: &RelayConnection) -> Option<LinkId> {
         let selector = &connection.selector;
         self.has_used_zone = self.has_used_zone || selector.is_in_first_zone(self.current?);
         // Only the manifest states the relays' zones.
         let may_return = !self.has_returned && self.last_silence.is_some_and(|time| now < time + SEARCH_DURATION);
         let is_outside = !selector.is_in_first_zone(self.current?);
-        if (self.has_used_zone && !(may_return && is_outside)) || connection.trust.manifest().is_none() {
+        let may_move = if self.has_used_zone { may_return && is_outside } else { is_source };
+        if !may_move || connection.trust.manifest().is_none() {
             return None;
         }
         let max_rtt = get_round_trip(self.current?, connection) + MAX_SEND_INTERVAL;

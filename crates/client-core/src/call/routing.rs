@@ -124,8 +124,12 @@ impl CallNode {
                 path.has_scan_failed = presence == Presence::NotFound;
                 let presence = if path.has_scan_failed { Presence::Absent } else { presence };
                 let has_new_route = presence != path.presence && presence != Presence::Absent;
-                path.presence = presence;
+                let ends_transit = std::mem::replace(&mut path.presence, presence) == Presence::Transit;
                 if has_new_route && is_current {
+                    // The relay is about to replace the transit's bridge, which discards the frames on their way.
+                    if ends_transit && std::mem::take(&mut path.is_bridged) {
+                        self.sender.plan_move(now.instant);
+                    }
                     self.select_path(now, link);
                 } else if has_new_route {
                     path.answer_deadline = now.instant;
@@ -243,9 +247,8 @@ impl CallNode {
         } else if let Some(link) = self.paths.find_unsuspected(now.instant, self.last_frame, &self.connection) {
             record_path_change(FailoverReason::WithheldFrames, &mut self.connection);
             self.select_path(now, link);
-        } else if is_source
-            && self.session.has_call()
-            && let Some(link) = self.paths.find_zone_path(now.instant, &self.connection)
+        } else if self.session.has_call()
+            && let Some(link) = self.paths.find_zone_path(now.instant, is_source, &self.connection)
         {
             record_path_change(FailoverReason::Preference, &mut self.connection);
             self.select_path(now, link);

@@ -59,8 +59,8 @@ pub struct MediaSender {
     /// The media bytes per second that both links carry, once the relay has reported on the other party's.
     path_rate: Option<f64>,
     link: Option<LinkId>,
-    /// When a draining relay last carried the media.
-    drain_time: Option<Instant>,
+    /// When a path that ends by plan last carried the media.
+    planned_move_time: Option<Instant>,
     /// Whether the feed of the previous link carried the video to its end.
     was_complete: bool,
     /// When the session first had a link.
@@ -90,7 +90,7 @@ impl MediaSender {
             audio_path_rate: None,
             path_rate: None,
             link: None,
-            drain_time: None,
+            planned_move_time: None,
             was_complete: true,
             start_time: None,
             next_repeat: None,
@@ -197,13 +197,18 @@ impl MediaSender {
     /// Records whether the relay at `link` drains. The link may be closed before the next replay.
     pub fn record_drain(&mut self, now: Instant, connection: &RelayConnection) {
         if self.link.is_some_and(|link| connection.selector.get_drain_time(link).is_some()) {
-            self.drain_time = Some(now);
+            self.plan_move(now);
         }
     }
 
-    /// Returns whether the peer may still lack fresh frames that were sent to a draining relay.
+    /// Makes the next link wait for its bridge, and repeat all frames that the peer has not confirmed.
+    pub fn plan_move(&mut self, now: Instant) {
+        self.planned_move_time = Some(now);
+    }
+
+    /// Returns whether the peer may still lack fresh frames that were sent on a path that ends by plan.
     pub fn is_move_planned(&self, now: Instant) -> bool {
-        self.drain_time.is_some_and(|time| now < time + MAX_FRESH_DURATION)
+        self.planned_move_time.is_some_and(|time| now < time + MAX_FRESH_DURATION)
     }
 
     /// Sends on `link` from now on, starting with the frames that the peer has not confirmed. Its `last_frame` shows

@@ -231,3 +231,29 @@ fn video_call_loses_no_frame_if_its_new_relay_drains_too() {
     let missing_counts = Vec::from_iter((0..24).map(count_video_call_losses));
     assert!(missing_counts.iter().all(|count| *count == 0), "missing frames by seed: {missing_counts:?}");
 }
+
+/// The reporter's standby drains, and its successor is the source's relay. That replaces the transit with a direct bridge.
+#[test]
+fn transit_call_loses_no_frame_when_the_reporter_reaches_the_relay_of_the_source() {
+    for (seed, rtt_ms) in (0..).zip([20.0, 80.0, 160.0]) {
+        let mut network = create_transit_call(seed, rtt_ms);
+        let [reporter_relay, source_relay] = [LISTENER, CALLER].map(|it| find_relay_index(&network, it));
+        let addresses = [reporter_relay, source_relay].map(|index| network.relays[index].address);
+        // The source's proposal of a standby at the reporter's relay overtakes that of the direct path.
+        let slow_link = LinkProfile { rtt_ms: 20.0, ..LinkProfile::default() };
+        for direction in Direction::BOTH {
+            network.parties[LISTENER].node.set_peer(addresses[1], direction, slow_link);
+        }
+        network.parties[CALLER].blocked_sources.retain(|address| *address != addresses[0]);
+        send_frames(&mut network, 1000);
+        assert_eq!(find_relay_index(&network, CALLER), source_relay, "rtt_ms {rtt_ms}");
+        network.parties[LISTENER].blocked_sources.retain(|address| *address != addresses[1]);
+        for relay in network.relays.iter_mut().filter(|relay| !addresses.contains(&relay.address)) {
+            relay.node.node_mut().start_drain(network.now);
+        }
+        send_frames(&mut network, 600);
+        network.run_for(2000);
+        assert_eq!(count_frames(&network), [1700, 1700], "rtt_ms {rtt_ms}");
+        assert_eq!(find_relay_index(&network, LISTENER), source_relay, "rtt_ms {rtt_ms}");
+    }
+}
