@@ -17,6 +17,7 @@ of its time, and its figures are not updated. The [docs](../README.md#documentat
 | [clock-rates](clock-rates.md) | The freshness window when clocks run fast or slow |
 | [publisher-uplink](publisher-uplink.md) | The bundle interval and the renditions on the publisher's link |
 | [feed-scheduler](feed-scheduler.md) | Priorities, expiry, stills and early keyframes, and the attempts that failed |
+| [random-misses](random-misses.md) | The causes of the random schedules that miss P5, a stalled publisher, and a rolling restart of calls |
 
 ## Roster and administration
 

@@ -20,4 +20,19 @@ for 15 to 44% of the run on 6 of 24 seeds with six relays, and for over 4% on 14
 ingest relay, if the probed relay had the stream at the request, left 3 of 24 seeds frozen for over 7.5% with six relays and 18 of 24 with three. Two traces show other causes: a cut-off
 relay of the best rank returns after its backoff and takes the uplink again, and with three relays the only witness may be the cut-off one. Both attempts were removed.
 
-**Tests.** `stall_of_one_relay_needs_the_confirmation_of_another`. `one_isolated_relay_freezes_no_broadcast_on_an_uplink_with_room_for_one_copy` is expected to fail.
+**Tests.** `stall_of_one_relay_needs_the_confirmation_of_another`. `one_isolated_relay_freezes_no_broadcast_on_an_uplink_with_room_for_one_copy` was expected to fail.
+
+## The relays state their isolation
+
+The publisher cannot see which of its two relays is cut off, but the relays can. One that takes the stream now sends `SetIsolated` when it has no answering parent and no child.
+If the uplink must choose, an isolated relay loses, the standby first, and isolated standbys then get no copy for 30 s. If both are isolated because no other relay has viewers,
+the next standby decides: it reaches one of them.
+
+| Relays | Seeds of 24 frozen for over 7.5%, before | After | Worst, after |
+| --- | --- | --- | --- |
+| 6 | 4 | 0 | 0.3% |
+| 3 | 11 | 0 | 0.3% |
+| 2 | 20 | 20 | 39% |
+
+With two relays the statement is ignored. A hostile one could cut the other off, take the uplink, and have the honest one refused. The test above now passes, and
+`two_relays_that_lose_each_other_freeze_no_broadcast_on_an_uplink_with_room_for_one_copy` is expected to fail.

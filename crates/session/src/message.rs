@@ -150,6 +150,10 @@ pub enum Message {
     EnrolledRelays { records: Vec<Delegated<Enrollment>>, replaces: bool },
     /// An enrolled relay or an administrator asks for `EnrolledRelays`.
     EnrolledRelayRequest,
+    /// A viewer needs no bundle before `start`, and is playing `rendition` from another relay, or 0 if it plays none.
+    Skip { start: Start, rendition: u8 },
+    /// A relay tells a publisher whether it has lost contact with all other relays of the stream.
+    SetIsolated(bool),
 }
 
 /// What a viewer and its relay exchange about a key stream. Its `Announce`, `Reply` and `KeySlice` need no such envelope.

@@ -43,6 +43,7 @@ pub enum VideoNeed {
 /// The newest bundle of one link.
 struct LinkPosition {
     link: LinkId,
+    sequence: u64,
     frame_counts: [u64; MAX_LAYER_COUNT],
     /// The rendition of its last picture, or 0.
     rendition: u8,
@@ -146,12 +147,17 @@ impl StreamMonitor {
         let Some(position) = self.links.iter_mut().find(|position| position.link == link) else {
             self.links.push(LinkPosition {
                 link,
+                sequence: bundle.sequence,
                 frame_counts: counts,
                 rendition: rendition.unwrap_or(0),
                 delivery: None,
             });
             return (None, true);
         };
+        // The bundle after a repeated one lacks nothing.
+        if bundle.sequence <= position.sequence {
+            return (None, position.delivery.is_none_or(|delivery| delivery.is_complete));
+        }
         let preceding_counts = bundle.get_preceding_counts();
         let lacks_frames = |layer: usize| preceding_counts[layer] > position.frame_counts[layer];
         let has_video = bundle.has_video();
@@ -169,7 +175,7 @@ impl StreamMonitor {
         // A bundle between two pictures shows nothing about the video.
         let was_complete = position.delivery.is_none_or(|delivery| delivery.is_complete || delivery.has_gap);
         let is_complete = omission.is_none() && (has_video || was_complete || !bundle.offers_video());
-        position.frame_counts = counts;
+        (position.sequence, position.frame_counts) = (bundle.sequence, counts);
         position.rendition = rendition.unwrap_or(position.rendition);
         position.delivery =
             first_arrival.map(|first_arrival| Delivery { first_arrival, is_complete, has_gap: lacks_base });

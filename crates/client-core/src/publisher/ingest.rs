@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use blindrelay_e2ee::StreamOrigin;
 use blindrelay_proto::distribution::{Applicant, Clearance};
-use blindrelay_proto::timeouts::RELAY_WITHHOLDING_TIMEOUT;
+use blindrelay_proto::timeouts::{RELAY_WITHHOLDING_TIMEOUT, SOURCE_TIMEOUT};
 use blindrelay_proto::{Instant, Now};
 use blindrelay_session::message::Message;
-use blindrelay_session::{FailoverReason, MessageEndpoint};
+use blindrelay_session::{FailoverReason, Fanout, MessageEndpoint};
 use blindrelay_transport::LinkId;
 
 use super::broadcast::{Broadcast, Obligation};
@@ -30,6 +30,8 @@ pub struct Ingest {
     link: Option<LinkId>,
     /// What the ingest relay owes, since when, and the longest round trip since then.
     obligation: Option<(Obligation, Instant, Duration)>,
+    /// When unacknowledged key updates were last repeated.
+    last_repeat: Instant,
     last_served_at: Option<Instant>,
     /// Until when the last `SourceLost` report counts.
     report_expiry: Instant,
@@ -40,6 +42,10 @@ pub struct Ingest {
     next_choice: Instant,
     /// Whether the ingest relay needed its own copy when it was chosen, because its predecessor did not supply it.
     was_fed_as_standby: bool,
+    /// The links whose relays state that they reach no other relay.
+    isolated_links: Vec<LinkId>,
+    /// Until when those get no copy, because the uplink had no room for one.
+    isolation_end: Instant,
     queue_comparison: QueueComparison,
     joins: JoinCredit,
 }
@@ -66,7 +72,7 @@ impl Ingest {
         let Some(link) = self.select_link(connection, &healthy_links) else {
             // The last choice may subscribe after it has begun to drain, and it still serves its viewers.
             if let Some((broadcast, link)) = broadcast.zip(self.link) {
-                broadcast.grant_requests(now, &mut connection.endpoint, link, now.instant < self.next_choice);
+                self.grant_requests(now, connection, broadcast, link);
             }
             return;
         };
@@ -92,7 +98,7 @@ impl Ingest {
             self.obligation = None;
             return;
         };
-        broadcast.grant_requests(now, &mut connection.endpoint, link, now.instant < self.next_choice);
+        self.grant_requests(now, connection, broadcast, link);
         let obligation = broadcast.get_obligation(&connection.endpoint, link);
         if obligation != Some(Obligation::Subscription) {
             self.last_served_at = Some(now.instant);
@@ -111,10 +117,12 @@ impl Ingest {
             }
             let is_extra_link_fed = healthy_links.iter().skip(RANKED_LINK_COUNT).any(is_fed_standby);
             self.update_link_count(now.instant, connection, extra_copy_count, is_extra_link_fed);
-            if extra_copy_count > 0 && now.instant >= self.next_choice && lacks_room {
-                self.next_choice = now.instant + MIN_CHOICE_INTERVAL;
-                broadcast.unsubscribe(link);
-                return connection.reject(now.instant, link, FailoverReason::WithheldFrames);
+            if extra_copy_count > 0
+                && lacks_room
+                && let Some(loser) = self.choose_loser(now.instant, link, fanout)
+            {
+                broadcast.unsubscribe(loser);
+                return connection.reject(now.instant, loser, FailoverReason::WithheldFrames);
             }
             // These limits leave the feed complete, so the selector sees no defect. A blocking input stays, because a
             // failover stalls its video for longer than the limit does (journal/bug-narrow-ingest-relay.md).
@@ -127,6 +135,38 @@ impl Ingest {
             }
         }
         self.check_obligation(now.instant, connection, link, obligation);
+        if let Some((Obligation::KeyUpdate(_), since, _)) = self.obligation
+            && let Some(status) = connection.endpoint.get_status(link)
+            && now.instant >= since.max(self.last_repeat) + SOURCE_TIMEOUT + status.rtt
+        {
+            tracing::debug!(?link, "the ingest relay has not acknowledged a key update");
+            self.last_repeat = now.instant;
+            broadcast.repeat_updates(connection);
+        }
+    }
+
+    fn grant_requests(
+        &self,
+        now: Now,
+        connection: &mut RelayConnection,
+        broadcast: &mut Broadcast<impl StreamOrigin>,
+        link: LinkId,
+    ) {
+        let deferred_links = if now.instant < self.isolation_end { &self.isolated_links[..] } else { &[] };
+        broadcast.grant_requests(now, &mut connection.endpoint, link, now.instant < self.next_choice, deferred_links);
+    }
+
+    /// Returns the link to leave, because the uplink has no room for a copy beside that of the ingest relay at `link`.
+    fn choose_loser(&mut self, now: Instant, link: LinkId, fanout: &Fanout) -> Option<LinkId> {
+        let isolated_links = self.isolated_links.iter().copied().filter(|other| fanout.is_subscribed(*other));
+        if let Some(loser) = isolated_links.min_by_key(|other| *other == link) {
+            self.isolation_end = now + MIN_CHOICE_INTERVAL;
+            return Some(loser);
+        }
+        (now >= self.next_choice).then(|| {
+            self.next_choice = now + MIN_CHOICE_INTERVAL;
+            link
+        })
     }
 
     /// Returns the first of `healthy_links`, or the current link if the first is likely to serve worse.
@@ -164,6 +204,7 @@ impl Ingest {
             }
             ConnectionEvent::Released(link) => {
                 self.joins.remove_link(link);
+                self.isolated_links.retain(|other| *other != link);
                 if let Some(broadcast) = broadcast {
                     broadcast.unsubscribe(link);
                 }
@@ -174,6 +215,12 @@ impl Ingest {
                 Message::JoinBlocked { sent_count } => self.joins.handle_blocked_report(endpoint, link, sent_count),
                 // A standby reports that another relay has sent it invalid data, or that it has no parent.
                 Message::SourceLost => self.report_expiry = now.instant + REPORT_LIFETIME,
+                Message::SetIsolated(is_isolated) => {
+                    // Of two relays, either can isolate the other.
+                    let is_isolated = is_isolated && connection.selector.get_relay_count() > RANKED_LINK_COUNT;
+                    self.isolated_links.retain(|other| *other != link);
+                    self.isolated_links.extend(is_isolated.then_some(link));
+                }
                 message => return Some(ConnectionEvent::Message(link, message)),
             },
             ConnectionEvent::Bundle(..) => endpoint.counters_mut().increment("unexpected_bundle"),

@@ -62,6 +62,7 @@ impl SubscriptionRequests {
         now: Instant,
         ingest_link: LinkId,
         is_uplink_thin: bool,
+        deferred_links: &[LinkId],
         fanout: &Fanout,
         endpoint: &Endpoint,
     ) -> Option<(LinkId, Request)> {
@@ -87,7 +88,9 @@ impl SubscriptionRequests {
         let extra_delay = if is_uplink_thin { THIN_UPLINK_DELAY } else { Duration::ZERO };
         let (link, mut request) = self
             .0
-            .extract_if(.., |link, request| *link == ingest_link || now >= request.grant_time + extra_delay)
+            .extract_if(.., |link, request| {
+                *link == ingest_link || (now >= request.grant_time + extra_delay && !deferred_links.contains(link))
+            })
             .next()?;
         // The relay has probably received much of the stream since it stated its position. If not, a later
         // start makes it drop the bundles that are still on their way, so held ones do not take that risk.
@@ -119,7 +122,7 @@ mod tests {
         let mut requests = SubscriptionRequests::default();
         requests.insert(Instant::ZERO, LinkId(2), Start::After(4), 0);
         let (_, request) =
-            requests.poll_grant(Instant::ZERO + TRIAL_DURATION * 2, LinkId(1), false, &fanout, &endpoint).unwrap();
+            requests.poll_grant(Instant::ZERO + TRIAL_DURATION * 2, LinkId(1), false, &[], &fanout, &endpoint).unwrap();
         assert_eq!(request.start, Start::After(4));
     }
 
@@ -129,7 +132,8 @@ mod tests {
         let endpoint = Endpoint::new(EndpointConfig::default(), Entropy::from_seed(1));
         let mut requests = SubscriptionRequests::default();
         requests.insert(now, link, Start::After(4472), 0);
-        let (_, request) = requests.poll_grant(now, link, false, &Fanout::new(StreamId([0; 16])), &endpoint).unwrap();
+        let (_, request) =
+            requests.poll_grant(now, link, false, &[], &Fanout::new(StreamId([0; 16])), &endpoint).unwrap();
         assert!(matches!(request.start, Start::Recent(_)));
     }
 }

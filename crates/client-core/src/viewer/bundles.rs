@@ -1,8 +1,10 @@
 //! The path of a bundle from a link to the receiver, directly or through the reorder buffer.
 
 use blindrelay_e2ee::BundleError;
-use blindrelay_proto::{Bundle, Incarnation, Now};
-use blindrelay_session::message::Message;
+use blindrelay_proto::bundle::FrameHeader;
+use blindrelay_proto::timeouts::{MAX_ROUND_TRIP, MAX_SEND_INTERVAL};
+use blindrelay_proto::{Bundle, Incarnation, Instant, Now};
+use blindrelay_session::message::{Message, Start};
 use blindrelay_session::{FailoverReason, MessageEndpoint};
 use blindrelay_transport::LinkId;
 use bytes::Bytes;
@@ -12,6 +14,13 @@ use super::reorder_buffer::MAX_HELD_BUNDLE_COUNT;
 
 fn is_final_bundle(bytes: &[u8]) -> bool {
     Bundle::decode(bytes).is_ok_and(|bundle| bundle.is_final())
+}
+
+/// Returns the sequence numbers of `bundle`, and the layer of each frame, with a `k` after a keyframe's.
+fn describe_bundle(bundle: &Bundle<'_>) -> String {
+    let describe_frame = |header: FrameHeader| format!("{}{}", header.layer, if header.is_keyframe { "k" } else { "" });
+    let layers = Vec::from_iter(bundle.frames().map(|(header, _)| describe_frame(header)));
+    format!("{}..={} [{}]", bundle.get_first_sequence(), bundle.sequence, layers.join(" "))
 }
 
 impl ViewerNode {
@@ -57,6 +66,20 @@ impl ViewerNode {
             })
     }
 
+    /// Tells the relay at `link` what the viewer plays, if the pictures in `bytes` are useless beside another relay's.
+    fn skip_useless_pictures(&mut self, now: Instant, link: LinkId, bytes: &[u8]) {
+        if self.connection.selector.active_links().count() > 1
+            && Bundle::decode(bytes).is_ok_and(|bundle| self.renditions.record_overlap(&bundle))
+            && now >= self.next_skip
+            && let Some(sequence) = self.relay_monitor.last_sequence().filter(|_| self.last_frame.is_some())
+            && let Some(status) = self.connection.endpoint.get_status(link)
+        {
+            self.next_skip = now + status.rtt.min(MAX_ROUND_TRIP) + MAX_SEND_INTERVAL;
+            let (start, rendition) = (Start::After(sequence), self.renditions.request().current);
+            self.connection.endpoint.send(link, &Message::Skip { start, rendition });
+        }
+    }
+
     /// Sends the proof that the publisher has reached `newest_bundle`. One that has not was restored from a memory snapshot.
     pub(super) fn send_newest_bundle(&mut self, link: LinkId) {
         if let Ok(bundle) = Bundle::decode(&self.newest_bundle) {
@@ -81,8 +104,15 @@ impl ViewerNode {
         if !self.has_seen_broadcast() && is_final_bundle(&bytes) {
             return;
         }
+        self.skip_useless_pictures(now.instant, link, &bytes);
         let is_deferred = self.awaits_rendition(&bytes)
             || self.relay_monitor.defer_bundle(now.instant, link, &bytes, &mut self.connection);
+        tracing::trace!(
+            ?link,
+            is_deferred,
+            bundle = Bundle::decode(&bytes).ok().map(|bundle| describe_bundle(&bundle)),
+            "a bundle arrived"
+        );
         if is_deferred && self.reorder_buffer.insert(now.instant, &bytes) {
             return;
         }
@@ -108,7 +138,7 @@ impl ViewerNode {
             if self.renditions.record_bundle(now.instant, &bundle) {
                 self.record_publisher_activity(now.instant);
             }
-            self.newest_bundle = bytes.clone();
+            (self.newest_bundle, self.is_resuming) = (bytes.clone(), false);
         }
         if bundle.is_final() {
             self.ended_incarnation = Some(current_incarnation);

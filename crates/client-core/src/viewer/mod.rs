@@ -81,6 +81,10 @@ pub struct ViewerNode {
     has_key_cursor: bool,
     reorder_buffer: ReorderBuffer,
     renditions: RenditionTracker,
+    /// When the last `Skip` has taken effect.
+    next_skip: Instant,
+    /// Whether no bundle has been fresh since a suspension, so that the viewer would refuse a backlog.
+    is_resuming: bool,
     keyframe_requests: KeyframeRequests,
     /// The receiver's `frame_without_keyframe` at the last request.
     refused_picture_count: u64,
@@ -123,6 +127,8 @@ impl ViewerNode {
             has_key_cursor: false,
             reorder_buffer: ReorderBuffer::default(),
             renditions: RenditionTracker::default(),
+            next_skip: Instant::ZERO,
+            is_resuming: false,
             keyframe_requests: KeyframeRequests::default(),
             refused_picture_count: 0,
             text: TextReceiver::default(),
@@ -239,6 +245,10 @@ impl ViewerNode {
         let is_suspension = was_suspended(now, self.last_run.replace(now), || self.poll_timeout());
         if detect_restore(&mut self.restore_check, now, is_suspension) {
             self.receiver.record_suspension(now);
+            self.is_resuming = true;
+            for link in self.connection.selector.active_links() {
+                self.connection.endpoint.send(link, &Message::Skip { start: Start::Recent(0), rendition: 0 });
+            }
         }
     }
 
@@ -392,7 +402,8 @@ impl ViewerNode {
         let Some(incarnation) = self.receiver.get_incarnation() else { return };
         // The keyframe that a joiner has received may be too old for the keys that it will get.
         let last_sequence = self.relay_monitor.last_sequence().filter(|_| self.last_frame.is_some());
-        let start = last_sequence.map_or(Start::Keyframe, Start::After);
+        let start =
+            if self.is_resuming { Start::Recent(0) } else { last_sequence.map_or(Start::Keyframe, Start::After) };
         let mut renditions = self.renditions.request();
         if self.connection.selector.is_comparison(link) {
             // The trial must show that it delivers video, without waiting for a keyframe.

@@ -35,6 +35,8 @@ pub struct RenditionTracker {
     still_deadline: Instant,
     request: RenditionRequest,
     application_max: Option<u8>,
+    /// The lowest rendition that any link has delivered since there are several.
+    overlap_max: Option<u8>,
 }
 
 impl RenditionTracker {
@@ -86,6 +88,16 @@ impl RenditionTracker {
             && bundle.frames().any(|(header, _)| is_other_rendition(header.layer))
     }
 
+    /// Records a `bundle` that arrives beside another subscription. Returns whether its pictures are useless, because the
+    /// viewer plays another rendition or has passed them without any.
+    pub fn record_overlap(&mut self, bundle: &Bundle<'_>) -> bool {
+        let Some(layer) = bundle.frames.iter().map(|frame| frame.header.layer).rfind(|layer| *layer > 0) else {
+            return false;
+        };
+        self.overlap_max = self.overlap_max.map(|max| max.min(layer));
+        layer != self.request.current && (bundle.sequence <= self.sequence || self.is_undecodable(bundle))
+    }
+
     /// Returns the renditions that the publisher currently sends, lowest first.
     pub fn renditions(&self) -> &[Rendition] {
         &self.renditions
@@ -105,7 +117,8 @@ impl RenditionTracker {
     /// switch up at another keyframe, and pictures of alternating renditions cannot be decoded.
     pub fn update_max_rendition(&mut self, link_count: usize) -> Option<u8> {
         let can_alternate = link_count > 1 && self.renditions.len() > 1;
-        let limit = if can_alternate { self.request.current.max(1) } else { RenditionRequest::default().max };
+        self.overlap_max = can_alternate.then(|| self.overlap_max.unwrap_or(u8::MAX).min(self.request.current.max(1)));
+        let limit = self.overlap_max.unwrap_or(RenditionRequest::default().max);
         let max = self.application_max.map_or(limit, |max| max.min(limit));
         (std::mem::replace(&mut self.request.max, max) != max).then_some(max)
     }

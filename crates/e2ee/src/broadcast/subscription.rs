@@ -44,9 +44,14 @@ struct Reader {
 }
 
 impl Reader {
+    /// Returns whether frames wait for the publisher's answer, which decides whether they are fresh.
+    fn awaits_clock(&self) -> bool {
+        self.anchor_deadline.is_some() || self.keys.opener.awaits_answer()
+    }
+
     /// Returns the keys, if frames may be opened.
     fn get_keys(&mut self) -> Option<&mut FrameKeys> {
-        self.anchor_deadline.is_none().then_some(&mut self.keys)
+        (!self.awaits_clock()).then_some(&mut self.keys)
     }
 }
 
@@ -394,7 +399,11 @@ impl Subscription {
         self.has_ended |= bundle.is_final();
         self.report_final_gap(context);
         // A relay that withholds the answer must not seem to make progress.
-        if self.get_anchor_deadline().is_some() { Err(BundleError::Stale) } else { Ok(()) }
+        if self.awaits_clock() && !bundle.is_final() { Err(BundleError::Stale) } else { Ok(()) }
+    }
+
+    fn awaits_clock(&self) -> bool {
+        self.reader.as_ref().is_some_and(Reader::awaits_clock)
     }
 
     fn get_anchor_deadline(&self) -> Option<Instant> {

@@ -246,6 +246,9 @@ impl Broadcast {
             (Viewer, Message::SetMaxRendition(rendition)) => {
                 self.content.iter_mut().for_each(|content| content.fanout.set_max_rendition(link, rendition));
             }
+            (Viewer, Message::Skip { start, rendition }) => {
+                self.content.iter_mut().for_each(|it| it.fanout.skip_to(context.now.instant, link, start, rendition));
+            }
             (Parent | Child, Message::Subscribe { incarnation, start, next_generation, .. }) => {
                 self.handle_subscription(context, link, incarnation, start, next_generation);
             }
@@ -455,6 +458,7 @@ impl Broadcast {
             self.audience.len() > 0 || self.neighbors.values().any(|neighbor| neighbor.role != PeerRole::Parent);
         self.unused_since = if is_needed { None } else { self.unused_since.or(Some(now)) };
         self.update_subscriptions(context);
+        self.report_isolation(context);
         let loss_time = self.report_source_fault(context);
         let fanout_time = self.content.as_mut().and_then(|content| {
             for link in content.fanout.advance(now, context.endpoint) {

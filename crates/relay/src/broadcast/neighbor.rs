@@ -31,6 +31,8 @@ pub struct Neighbor {
     pub has_sent_bundle: bool,
     /// Whether this relay has sent `NewestBundle` to the neighbor.
     pub has_rollback_proof: bool,
+    /// What this relay has last told a publisher with `SetIsolated`.
+    pub has_reported_isolation: bool,
     /// The bundle interval that this relay has asked of a publisher, or 0.
     pub bundle_interval_ms: u16,
     /// The neighbor owes no key update before this generation.
@@ -66,6 +68,7 @@ impl Neighbor {
             has_received_request: false,
             has_sent_bundle: false,
             has_rollback_proof: false,
+            has_reported_isolation: false,
             bundle_interval_ms: 0,
             next_generation: 0,
             has_sent_update: false,
@@ -82,8 +85,15 @@ impl Neighbor {
 
     /// Forgets what concerns the previous incarnation.
     pub fn reset(&mut self) {
-        let Self { is_standby, offer, has_received_request, withholding, .. } = *self;
-        *self = Self { is_standby, offer, has_received_request, withholding, ..Self::new(self.role) };
+        let Self { is_standby, offer, has_received_request, withholding, has_reported_isolation, .. } = *self;
+        *self = Self {
+            is_standby,
+            offer,
+            has_received_request,
+            withholding,
+            has_reported_isolation,
+            ..Self::new(self.role)
+        };
     }
 
     /// A cached bundle excludes all other copies and all earlier bundles, so a child must not send one unasked.

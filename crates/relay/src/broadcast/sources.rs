@@ -96,6 +96,31 @@ impl Broadcast {
         }
     }
 
+    /// Tells the publishers whose stream this relay takes whether it could pass that to any other relay. An uplink with
+    /// room for one copy must not give it to a relay that cannot.
+    pub(super) fn report_isolation(&mut self, context: &mut Context<'_>) {
+        let is_supplier = |neighbor: &Neighbor| neighbor.role == PeerRole::Publisher && neighbor.is_source;
+        if !self.neighbors.values().any(is_supplier) {
+            return;
+        }
+        let now = context.now.instant;
+        let has_contact = self.neighbors.iter().any(|(link, neighbor)| {
+            context.endpoint.get_status(*link).is_some_and(|status| match neighbor.role {
+                // A worker of the same relay is no contact.
+                _ if status.address == context.config.local_address => false,
+                PeerRole::Parent => !self.parents.is_silent(*link),
+                PeerRole::Child => now < status.last_received + TRIAL_DURATION + status.rtt,
+                _ => false,
+            })
+        });
+        for (link, neighbor) in self.neighbors.iter_mut().filter(|(_, neighbor)| is_supplier(neighbor)) {
+            if std::mem::replace(&mut neighbor.has_reported_isolation, !has_contact) == has_contact {
+                tracing::debug!(?link, has_contact, "the relay's contact with other relays changed");
+                context.endpoint.send(*link, &Message::SetIsolated(!has_contact));
+            }
+        }
+    }
+
     /// Judges the neighbor at `link` by its authentic `bundle`. Returns whether it has left out no frame.
     fn record_delivery(&mut self, now: Instant, link: LinkId, bundle: &Bundle<'_>, rtt: Duration) -> bool {
         let (Some(content), Some(neighbor)) = (&mut self.content, self.neighbors.get_mut(&link)) else { return false };

@@ -182,6 +182,14 @@ impl Fanout {
         }
     }
 
+    /// Omits the bundles before `start` for the viewer at `link`, which is playing `rendition` from elsewhere, or 0.
+    pub fn skip_to(&mut self, now: Instant, link: LinkId, start: Start, rendition: u8) {
+        if let Some(feed) = self.feeds.get_mut(&link) {
+            tracing::debug!(?link, ?start, rendition, "the feed skipped ahead");
+            feed.skip_to(now, start, rendition, &self.cache);
+        }
+    }
+
     /// Stops feeding `link`.
     pub fn unsubscribe(&mut self, link: LinkId) {
         if let Some((index, ..)) = self.feeds.swap_remove_full(&link) {

@@ -52,7 +52,7 @@ pub(crate) struct LinkMonitor {
     pub failure: Suspicion,
     /// It is retained during a failure, because a failed link shows neither its loss nor its delay.
     pub degradation: Suspicion,
-    last_progress: Instant,
+    pub last_progress: Instant,
     /// With `None`, only the first progress is expected.
     stall_timeout: Option<Duration>,
     /// Whether the relay sends almost nothing but answers to pings, so that every ping is a chance of a false silence.
@@ -160,7 +160,7 @@ impl LinkMonitor {
         self.defect = Some(Defect { reason, start: self.defect.map_or(now, |defect| defect.start), latest: now });
     }
 
-    fn is_defect_upstream(&self) -> bool {
+    pub fn is_defect_upstream(&self) -> bool {
         self.defect
             .zip(self.last_source_fault)
             .is_some_and(|(defect, time)| time + VIEWER_STALL_TIMEOUT >= defect.start)
@@ -223,8 +223,9 @@ impl LinkMonitor {
         }
     }
 
-    /// Brings `failure` and `degradation` up to date with `status`.
-    pub fn update(&mut self, now: Instant, status: LinkStatus) {
+    /// Brings `failure` and `degradation` up to date with `status`. A failure lasts until the link is level with
+    /// `newest_progress`, which is that of all links.
+    pub fn update(&mut self, now: Instant, status: LinkStatus, newest_progress: Instant) {
         self.status = status;
         let [inbound, outbound] = [status.received, status.delivered];
         self.losses[0].record_counts(inbound.expected, inbound.arrived);
@@ -233,7 +234,9 @@ impl LinkMonitor {
             self.losses[2].record_counts(inbound.expected + outbound.expected, inbound.arrived + outbound.arrived);
         }
         let continue_period = |previous: Suspicion, reason| (reason, previous.map_or(now, |(_, since)| since));
-        self.failure = self.find_failure(now, &status).map(|reason| continue_period(self.failure, reason));
+        let is_behind = self.failure.is_some() && !self.is_level(newest_progress);
+        let failure = self.find_failure(now, &status).or(is_behind.then_some(FailoverReason::Stall));
+        self.failure = failure.map(|reason| continue_period(self.failure, reason));
 
         let last_progress = if self.stall_timeout.is_some() { self.last_progress } else { now };
         self.defect.take_if(|defect| last_progress >= defect.latest + VIEWER_STALL_TIMEOUT);
@@ -258,8 +261,11 @@ impl LinkMonitor {
 
     /// Returns whether this link works and has delivered about as much as `other`, so closing that loses nothing.
     pub fn has_caught_up_with(&self, other: &Self) -> bool {
-        let is_level = self.last_progress + MAX_SEND_INTERVAL >= other.last_progress;
-        self.is_proven() && self.failure.is_none() && (self.stall_timeout.is_none() || is_level)
+        self.is_proven() && self.failure.is_none() && self.is_level(other.last_progress)
+    }
+
+    fn is_level(&self, other_progress: Instant) -> bool {
+        self.stall_timeout.is_none() || self.last_progress + MAX_SEND_INTERVAL >= other_progress
     }
 
     /// Returns why this link should be closed in favour of `other`, if `other` has shown that it is better.

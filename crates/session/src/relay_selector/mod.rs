@@ -236,6 +236,16 @@ impl RelaySelector {
         self.find_link(link).is_some_and(|link| link.monitor.is_proven())
     }
 
+    /// Returns whether the relay of the activated `link` has stopped answering.
+    pub fn is_silent(&self, link: LinkId) -> bool {
+        self.find_link(link).is_some_and(|link| link.monitor.is_silent())
+    }
+
+    /// Returns the number of relays among the candidates.
+    pub fn get_relay_count(&self) -> usize {
+        self.candidates.relay_count
+    }
+
     /// Returns when `link` was activated.
     pub fn get_activation_time(&self, link: LinkId) -> Option<Instant> {
         self.find_link(link).map(|link| link.monitor.activated_at)
@@ -508,6 +518,8 @@ impl RelaySelector {
         // A call's party pings its standbys by itself as soon as a packet is overdue on the pinned link.
         let are_standbys_idle = self.role == SelectorRole::CallParty
             && self.pinned.and_then(|link| self.find_link(link)).is_some_and(ActiveLink::is_sound);
+        let proven_links = self.links.iter().filter(|link| link.monitor.is_proven());
+        let newest_progress = proven_links.map(|link| link.monitor.last_progress).max().unwrap_or_default();
         for link in &mut self.links {
             let ping_delay = match link.state {
                 // A trial without media needs the pings to measure its loss.
@@ -523,7 +535,10 @@ impl RelaySelector {
                 endpoint.set_ping_delay(link.id, ping_delay);
             }
             let previous_suspicion = link.monitor.get_suspicion();
-            endpoint.get_status(link.id).into_iter().for_each(|status| link.monitor.update(now, status));
+            endpoint
+                .get_status(link.id)
+                .into_iter()
+                .for_each(|status| link.monitor.update(now, status, newest_progress));
             if link.monitor.get_suspicion() != previous_suspicion {
                 let reason = link.monitor.get_suspicion().map(|(reason, _)| reason);
                 tracing::debug!(link = ?link.id, ?reason, "the suspicion about the link changed");

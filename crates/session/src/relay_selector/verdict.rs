@@ -242,6 +242,8 @@ impl RelaySelector {
     pub(super) fn pause_comparisons(&mut self, now: Instant, step_count: u32, was_trial: bool) {
         let max_count = match self.role {
             SelectorRole::ChildRelay => 2,
+            // The relay states that it lacks the media itself, so the own link is not the cause.
+            _ if self.selected_links().any(|link| link.monitor.is_defect_upstream()) => 2,
             _ if was_trial => 6,
             _ => 4,
         };

@@ -244,3 +244,19 @@ fn no_poll_interval_keeps_a_viewer_in_a_stalled_zone() {
         assert!(network.max_gap <= Duration::from_millis(1800), "seed {seed}: {:?}", network.max_gap);
     }
 }
+
+#[test]
+fn viewer_soon_repeats_a_deficient_trial_if_its_relay_reports_a_fault_of_its_source() {
+    for seed in SEEDS {
+        let mut network = Network::start(SelectorRole::Viewer, 2, seed);
+        network.selector.trial_rate = Some(50_000.0);
+        let (link, index) = (network.get_healthy_links()[0], network.get_healthy_relays()[0]);
+        network.relays.iter_mut().for_each(|relay| relay.supply = Supply::Incomplete);
+        network.selector.handle_source_fault(network.now.instant, link);
+        network.run_for_ms(2000);
+        assert_eq!(network.activation_count, 1, "seed {seed}");
+        network.relays[1 - index].supply = Supply::Complete;
+        network.run_for_ms(6000);
+        assert_eq!(network.get_healthy_relays(), [1 - index], "seed {seed}");
+    }
+}

@@ -55,6 +55,16 @@ fn relay_that_hears_nothing_is_replaced_although_it_sends() {
 }
 
 #[test]
+fn stalled_relay_is_replaced_if_it_resumes_behind_the_trial() {
+    check_viewers(|network, index| {
+        network.relays[index].supply = Supply::Stalled;
+        network.run_for_ms(1100);
+        (network.relays[index].supply, network.relays[index].lag) = (Supply::Complete, Duration::from_millis(500));
+        assert_failover(network, index, 1500, FailoverReason::Stall);
+    });
+}
+
+#[test]
 fn relay_that_withholds_the_stream_is_replaced() {
     check_viewers(|network, index| {
         network.relays[index].supply = Supply::Stalled;

@@ -32,6 +32,8 @@ pub struct Relay {
     pub supply: Supply,
     pub stated_supply: Supply,
     pub poll_interval_ms: u16,
+    /// How long before its media arrives that was new.
+    pub lag: Duration,
     /// Its answer to a hello.
     pub refusal: Option<Refusal>,
     pub links: Vec<LinkId>,
@@ -75,6 +77,7 @@ impl Network {
                 supply: Supply::Complete,
                 stated_supply: Supply::Complete,
                 poll_interval_ms: 0,
+                lag: Duration::ZERO,
                 refusal: None,
                 links: Vec::new(),
                 initiation_count: 0,
@@ -161,7 +164,8 @@ impl Network {
                 Event::Datagram { link, payload } if [COMPLETE_MEDIA, INCOMPLETE_MEDIA].contains(&&payload[..]) => {
                     self.last_media = now;
                     self.complete_media_count += usize::from(payload == COMPLETE_MEDIA);
-                    self.selector.report_progress(now, *link);
+                    let index = self.selector.get_contact(*link).map_or(0, |contact| contact.address.port());
+                    self.selector.report_progress(now - self.relays[usize::from(index)].lag, *link);
                     if payload == INCOMPLETE_MEDIA {
                         self.selector.report_defect(now, *link, FailoverReason::MissingLayer);
                     }

@@ -259,6 +259,10 @@ impl Ledger {
             }
         }
 
+        if !is_subset && all.judged_undecoded_count > 0 {
+            let (second, count) = (get_second(interval.start), all.judged_undecoded_count);
+            tracing::debug!(member = %self.info.member, second, count, "arriving frames were not decoded");
+        }
         if !is_subset && interval.start >= recorder.schedule.ramp_end {
             let missing_audio_count = all.due_count - all.accepted_count - missing_video_count;
             self.missing_bytes += missing_audio_count * u64::from(grid.mean_audio_length)

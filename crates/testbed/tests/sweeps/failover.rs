@@ -4,7 +4,7 @@ use blindrelay_testbed::report::Status;
 use blindrelay_testbed::scenario::Scenario;
 use blindrelay_testbed::sim::FaultConfig;
 
-use crate::{assert_sweep_and_seeds_pass, assert_sweep_passes, simulate_judged};
+use crate::{assert_seeds_meet_bounds, assert_sweep_and_seeds_pass, assert_sweep_passes, simulate_judged};
 
 const ALTER_ALL_FRAMES: &str = "action = 'tamper', mode = 'alter', percent = 100, replace = true";
 
@@ -165,13 +165,72 @@ fn ingest_relay_that_forges_some_replies_delays_no_join() {
     assert_p5_holds_on_200_seeds(include_str!("../known-issues/forged-replies.toml"));
 }
 
+/// One relay loses all others, and the publisher's uplink has room for one copy of the stream.
+fn create_isolation_text(relay_count: u32) -> String {
+    format!(
+        "name = 'isolation'\nseed = 1\nduration_s = 24\ncluster = {{ relay_count = {relay_count}, roster_count = 1 }}
+        media.m = {{ audio_kbps = 32, video_kbps = 600, keyframe_interval_s = 2.0 }}
+        link.l = {{ rtt_ms = 10 }}\nlink.up = {{ rtt_ms = 10, bandwidth_kbps = 1200 }}
+        network = {{ backbone = 'l', publisher = 'up', clients = {{ l = 1 }} }}
+        broadcast = [{{ name = 'b', media = 'm', ramp_s = 1, viewer_count = 6 }}]
+        event = [{{ at_s = 5, action = 'partition', target = 'relay:random', peer = 'relay:all', duration_s = 17 }}]
+        expect = {{ 'viewers.all.frozen_percent' = {{ max = 7.5 }} }}"
+    )
+}
+
 #[test]
-#[should_panic(expected = "the video is frozen")]
 fn one_isolated_relay_freezes_no_broadcast_on_an_uplink_with_room_for_one_copy() {
-    let scenario = Scenario::parse(include_str!("../known-issues/isolated-standby.toml")).unwrap();
-    for seed in 1..=200 {
-        let report = simulate_judged(&Scenario { seed, ..scenario.clone() }, &FaultConfig::default());
-        // P5's 3 s are 7.5% of the run.
-        assert!(report.viewers.total.deliveries.all.frozen_percent.unwrap() <= 7.5, "the video is frozen:\n{report}");
+    for relay_count in [3, 6] {
+        let seeds = Vec::from_iter(1..=20);
+        let create_report = |scenario: &Scenario| simulate_judged(scenario, &FaultConfig::default());
+        assert_seeds_meet_bounds(&create_isolation_text(relay_count), &seeds, create_report);
     }
+}
+
+#[test]
+#[should_panic(expected = "frozen_percent")]
+fn two_relays_that_lose_each_other_freeze_no_broadcast_on_an_uplink_with_room_for_one_copy() {
+    assert_sweep_passes(&create_isolation_text(2), &FaultConfig::default());
+}
+
+/// The relay drops its acknowledgements of key updates from the moment at which a removal needs a new key.
+#[test]
+fn ingest_relay_that_acknowledges_no_key_update_pauses_no_broadcast() {
+    let text = "name = 'failover'\nseed = 1\nduration_s = 12\ncluster = { relay_count = 2, roster_count = 1 }
+        media.m = { audio_kbps = 32 }\nlink.l = { rtt_ms = 20 }\nlink.up = { rtt_ms = 400 }
+        network = { backbone = 'l', publisher = 'up', clients = { l = 1 } }
+        broadcast = [{ name = 'b', media = 'm', ramp_s = 1, viewer_count = 4 }]
+        event = [{ at_s = 5, action = 'remove', broadcast = 'b' }]
+        simulator.control_faults = [{ relay = 0, at_s = 4.9, duration_s = 6, drop_percent = 100 }]
+        expect = { 'viewers.all.delivered_percent' = { min = 99.0 } }";
+    assert_sweep_passes(text, &FaultConfig::default());
+}
+
+/// The relay of the other zone starts a viewer at the lowest rendition, while its own still sends the highest.
+#[test]
+fn viewer_with_two_relays_gets_one_rendition_from_both() {
+    let text = "name = 'failover'\nseed = 1\nduration_s = 14
+        cluster = { relay_count = 2, roster_count = 1, zone_count = 2 }
+        media.m = { audio_kbps = 24, renditions = [{ kbps = 60, keyframe_interval_s = 2 }, { kbps = 200, keyframe_interval_s = 2 }] }
+        link.l = { loss_percent = 5, rtt_ms = 40 }
+        network = { backbone = 'l', publisher = 'l', clients = { l = 1 } }
+        broadcast = [{ name = 'b', media = 'm', ramp_s = 1, viewer_count = 6, removals_per_s = 0.3, joins_per_s = 0.3 }]
+        event = [{ at_s = 4, action = 'tamper', target = 'relay:interior', mode = 'withhold_keys', percent = 100, duration_s = 9 }]
+        expect = { 'viewers.all.decoded_percent' = { min = 99.0 } }";
+    assert_sweep_passes(text, &FaultConfig::default());
+}
+
+/// A resumed viewer refuses every frame from before its pause, and cannot judge later ones before the publisher answers.
+#[test]
+fn paused_viewer_fetches_no_backlog_and_keeps_the_frames_that_precede_the_answer() {
+    let text = "name = 'failover'\nseed = 1\nduration_s = 12
+        cluster = { relay_count = 2, roster_count = 1 }
+        media.m = { audio_kbps = 24 }
+        link.l = { loss_percent = 15, rtt_ms = 150 }
+        link.c = { rtt_ms = 20 }
+        network = { backbone = 'l', publisher = 'c', clients = { l = 1 } }
+        broadcast = [{ name = 'b', media = 'm', ramp_s = 1, viewer_count = 4 }]
+        event = [{ at_s = 3, action = 'pause', target = 'viewer:random', count = 4, duration_s = 5.5 }]
+        expect = { 'viewers.all.decoded_percent' = { min = 99.0 } }";
+    assert_sweep_passes(text, &FaultConfig::default());
 }

@@ -16,7 +16,6 @@ use std::sync::Mutex;
 use blindrelay_testbed::report::{Report, Status};
 use blindrelay_testbed::scenario::Scenario;
 use blindrelay_testbed::sim::{FaultConfig, Sweep, simulate};
-use rayon::prelude::*;
 
 const SEED_COUNT: usize = 20;
 const MAX_SEARCHED_SEED_COUNT: u64 = 400;
@@ -65,19 +64,6 @@ fn assert_seeds_pass(scenario: &Scenario, seed_count: usize, create_report: impl
     assert!(sweep.is_passed, "{sweep}");
     let misses = partial_misses.into_inner().unwrap();
     assert!(misses.is_empty(), "P5 is missed in part, on {} of {seed_count} seeds: {misses:#?}", misses.len());
-}
-
-/// For a test that is expected to fail with "P5 is missed in part". It asserts everything else like [`assert_seeds_pass`],
-/// and then searches further seeds for such a miss, so that a change of timing cannot make it pass.
-#[track_caller]
-fn assert_no_seed_misses(text: &str, create_report: impl Fn(&Scenario) -> Report + Sync) {
-    let scenario = Scenario::parse(text).unwrap();
-    assert_seeds_pass(&scenario, SEED_COUNT, &create_report);
-    let find_miss = |seed| create_report(&Scenario { seed, ..scenario.clone() }).take_partial_miss();
-    let seeds = (SEED_COUNT as u64..MAX_SEARCHED_SEED_COUNT).into_par_iter().map(|index| scenario.seed + index);
-    if let Some(details) = seeds.find_map_any(find_miss) {
-        panic!("P5 is missed in part: {details}");
-    }
 }
 
 /// For a test that is expected to fail with "P5 is missed on seed". It asserts the bounds and the other promises on

@@ -5,7 +5,7 @@ use blindrelay_testbed::scenario::Scenario;
 use blindrelay_testbed::sim::{FaultConfig, simulate};
 use rayon::prelude::*;
 
-use crate::{SEED_COUNT, assert_no_seed_misses, simulate_judged};
+use crate::{SEED_COUNT, assert_sweep_passes};
 
 const LAYERS: &str = include_str!("../../../../scenarios/layers.toml");
 /// Steady time starts this long after the end of an event.
@@ -80,9 +80,8 @@ fn call_resumes_its_video_during_the_drop_and_returns_to_the_top_rendition() {
     assert_within_limits(&reports.iter().map(measure_call).collect::<Vec<_>>(), [10.0, 12.0]);
 }
 
-/// No picture freezes, but the verdict counts the second rendition of a decoded picture as undecoded.
+/// The second rendition of a decoded picture would count as undecoded.
 #[test]
-#[should_panic(expected = "P5 is missed in part")]
 fn joiners_that_try_a_second_relay_get_one_rendition_from_both() {
     let workload = "[link.jittery]\nloss_percent = 3\nrtt_ms = 40\njitter_ms = 20\n[link.bad]\nloss_percent = 24\nrtt_ms = 20\n\
         [network]\nbackbone = 'core'\npublisher = 'core'\nclients = { jittery = 1 }\n\
@@ -90,5 +89,5 @@ fn joiners_that_try_a_second_relay_get_one_rendition_from_both() {
         [[event]]\nat_s = 5\naction = 'set_link'\ntarget = 'relay:random'\nlink = 'bad'\nduration_s = 10\n\
         [expect]\n'viewers.all.frozen_percent' = { max = 0.1 }";
     let media_and_links = get_media_and_links().replace("duration_s = 60", "duration_s = 20");
-    assert_no_seed_misses(&(media_and_links + workload), |scenario| simulate_judged(scenario, &FaultConfig::default()));
+    assert_sweep_passes(&(media_and_links + workload), &FaultConfig::default());
 }

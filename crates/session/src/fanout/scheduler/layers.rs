@@ -6,6 +6,7 @@ use blindrelay_transport::MediaDemand;
 
 use super::expiry::has_recent_data;
 use super::{FeedScheduler, TOP_LAYER};
+use crate::message::Start;
 use crate::stream_cache::{Cache, LayerRates};
 
 impl FeedScheduler {
@@ -16,6 +17,19 @@ impl FeedScheduler {
     pub fn set_max_rendition(&mut self, rendition: u8) {
         if self.is_selective {
             self.requested_layer = rendition.min(TOP_LAYER);
+        }
+    }
+
+    /// Goes on at `start`. A lower `rendition` needs no keyframe, because the peer has it. The feed does not send a lower
+    /// one than that before its next keyframe, because the peer could not decode it.
+    pub fn skip_to(&mut self, now: Instant, start: Start, rendition: u8, cache: &Cache) {
+        self.next_index = self.next_index.max(cache.find_start(now, start));
+        self.join = None;
+        if let Start::After(sequence) = start {
+            self.held_sequence = self.held_sequence.max(sequence);
+        }
+        if rendition > 0 {
+            self.layer = if rendition <= self.layer { rendition } else { 0 };
         }
     }
 

@@ -1,0 +1,59 @@
+# Random schedules that miss P5, by cause
+
+All figures are simulated, except for the rolling restart. The causes are model-labelled, from about 35 traces.
+
+## The sample
+
+At `973e4595`, 31 of 400 schedules from 940000000 miss P5, and 39 of 300 with zones and renditions (from 2000000200000). With one byte more in each greeting, 58 of these 70 failed again,
+so most misses follow from the schedule and not from the seed's losses.
+
+| Cause | Change |
+| --- | --- |
+| The largest class, with 25 of the 70: frames arrive and are not decoded. A relay of another zone starts a trial at the lowest rendition, while the old relay sends the highest | The viewer sends `Skip` with its position and rendition, and limits all links to the lowest one that any delivers |
+| A stalled relay resumed 0.7 s behind its trial, which was then closed | A failure lasts until the link is level with the others |
+| After a repeated bundle, the next one seemed to follow a gap, which started a trial | A link's position only advances |
+| A paused viewer fetched a backlog that it had to refuse, and dropped new frames until the publisher answered | It asks for the newest bundle, and holds frames until the answer |
+| The ingest relay dropped an acknowledgement, and the publisher paused for 0.64 s and four round trips | The update is repeated to all relays after 0.32 s and one round trip |
+| After one deficient trial, a viewer waited 17 s at a relay that had reported the fault of its source | The pause is then at most 2 s |
+
+| Build, on the same 700 schedules | Misses of 400 | Of 300 with zones | Schedules of those 300 with over 25 undecoded frames at one viewer |
+| --- | --- | --- | --- |
+| Control | 31 | 42 | 42 |
+| The first four changes | 31 | 33 | 21 |
+| All six, and the two changes that were not landed | 28 | 27 | 16 |
+
+The traced schedules are among these. On 150 that were near the bound, the last two changes repaired 2 and 1 of 57 misses, which is noise. Each has a test that shows its case.
+
+The first version of the held frames stopped a restored viewer for good: its frames no longer counted as waiting for a key, so it never handshook again.
+
+## What remains
+
+| Cause | Seeds (last digits) |
+| --- | --- |
+| A link lowers its layer, and needs 2.3 s or more to probe it again: four samples to reach the rate, 0.5 s of hold, and a keyframe. Policers at 1 Mbit/s and more are the usual case | 085, 394 |
+| A publisher whose uplink omits the video leaves for its idle standby after 0.5 s, which restarts the probe | 394 |
+| One false overflow makes `RemoteBudget` withhold the video of three viewers for 13 s | 200167, probably 200245 |
+| A restart takes 1 s to register, and an admission 1.5 s over hops of 150 ms with runs of losses | 079, 161 |
+| The timeouts for a relay that withholds replies, and for a dead distributor, add up | 200042, 200250, 200293 |
+| A paused viewer must refuse the frames that waited in its socket | 227, 299 |
+
+`narrow-failover` was traced once more. Its link is 70% full in the steady state, and one block whose repair met two runs of losses held back the others for 1.8 s. No change was tried.
+
+## Not landed
+
+- **Repeats of a few admissions** (`experiments/admission-repeats.patch`). Behind an uplink of 300 ms with 20% loss in runs, the worst p99 of the joins on 20 seeds falls from 2,199 to 806 ms, and
+  the worst median from 613 to 311 ms. It changes the timing of every join, and `audio-fallback` and `viewers_leave_a_congested_uplink` then fail on seeds of their own. Both have no margin.
+  The two late joins of the former overflow 160 kbit/s with their first keyframe. Stopping the video of a relay that trails its viewer did not repair the latter.
+- **A probe that grows sixteenfold** instead of fourfold repaired 1 of the 57.
+
+## A stalled publisher
+
+Each viewer started four handshakes within 0.6 s of its stall. The viewer cannot know the size of the audience, and a slower search for everyone would delay the escape from a cut-off relay.
+So a stalled worker's greeting states an interval that keeps its audience at 1,500 handshakes a second. A viewer follows at most 0.9 s of it, which is when it first asked another zone before.
+With 6,000 viewers on four relays and an outage of 2 s, the handshakes beyond the relays' limit fell from 17,552 to 0.
+
+## A rolling restart
+
+Ten real calls lost 32 frames in the 44th restart. One had moved to a transit, and its reporter then linked to the source's relay. The source proposed that direct path, and at once a standby at the reporter's old relay.
+The second proposal arrived first, which replaced the transit's bridge and voided the first one for 0.9 s. A source now proposes standbys only once its path is bridged, and the end of a transit is a planned move.
+A reporter also returns to its zone after a false silence, as a source did.
