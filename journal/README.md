@@ -371,7 +371,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-call-loses-frames-at-drain](bug-call-loses-frames-at-drain.md) | A call lost frames when a distant relay drained, or in a rolling restart |
 | [bug-drain-with-distant-reporter](bug-drain-with-distant-reporter.md) | A drain cost a call with a distant reporter more frames (partly open) |
 | [bug-call-input-open-loop](bug-call-input-open-loop.md) | A call lost input that could have waited |
-| [bug-narrow-call-after-outage](bug-narrow-call-after-outage.md) | An audio call on a narrow link stayed silent after an outage |
+| [bug-narrow-call-after-outage](bug-narrow-call-after-outage.md) | An audio call on a narrow link stayed silent after an outage (partly open) |
 | [bug-download-displaces-call-audio](bug-download-displaces-call-audio.md) | A narrow audio call yielded its rate to a TCP download |
 | [bug-call-link-rate-understated](bug-call-link-rate-understated.md) | A call failed at the documented 80 kbit/s |
 | [bug-call-data-collapses-audio](bug-call-data-collapses-audio.md) | Data frames in a call harmed its live audio |

@@ -1,4 +1,4 @@
-# An audio call on a narrow link stayed silent after an outage
+# An audio call on a narrow link stayed silent after an outage (partly open)
 
 [narrow-calls](narrow-calls.md) has replaced this fix and its figures. What follows describes the first fix, and all its tests now pass.
 

@@ -67,7 +67,8 @@ until the rate is known, any report's train counts, and a retry waits for the ha
 ## After an outage
 
 The feeds sent up to a second of late audio, each move replayed more, and a `Hello` left on a new link that did not yet know that it was narrow, which started
-a new session. A narrow link now skips that backlog, and replays 150 ms. The slowest of 45 simulated calls recovers in 0.8 s. Skipping only audio older than
+a new session. A narrow link now skips that backlog, and replays 150 ms. The slowest of 45 simulated calls without jitter recovers in 0.8 s. With 2 ms of jitter, 4 of 64
+take 1.4 to 1.9 s, and 1 of 5 real ones took 1.3 s. In one trace, the source had replaced its link, and the reporter sent to a relay that forwarded nothing until its next timeout. Skipping only audio older than
 250 ms or 450 ms left 1.3 s. The drain of a link's own queue changed nothing in these runs. With 5% loss as well, recovery still took up to 2 s before the last of these changes.
 
 ## Beside a download
@@ -75,15 +76,15 @@ a new session. A narrow link now skips that backlog, and replays 150 ms. The slo
 CUBIC keeps the queue at its limit, which then drops 15% of the audio in runs of one or two. A parity of the two previous packets repairs most of that.
 The rest was not loss: the bound on a frame's age includes the other direction's delay and 9% for the clock's rate, so with 0.9 s each way it
 exceeds the window of 2 s. Real processes on a busy machine lost 1 to 4% with a window of 4 s, and 6 to 10% with 2 s. The window is a promise, so it stays. Stating the
-age in units of 2 ms instead of 16 gains 12 ms, which matters at that edge. Longer packets made it worse (18% at 60 ms, 46% at 100 ms), as did taking a download's queue for the link's own.
+age in units of 2 ms instead of 16 gains 12 ms, which may matter at that edge: two runs then lost 3.2 and 4.8%. Longer packets made it worse (18% at 60 ms, 46% at 100 ms), as did taking a download's queue for the link's own.
 
 ## Video and data beside audio
 
 - **Probes.** A token bucket passes short trains at any rate, so a probe quadrupled its rate, and the audio waited behind the excess every two seconds. Over TCP
   at 500 kbit/s, 12 runs had stalls of up to 1.4 s and 1,479 frames of 1,500 at worst. Near the last limit a probe now exceeds what arrives by a quarter: 1,497 at worst in 14 runs.
   Viewers keep the fast probe, because P5 needs it and it delays only them.
-- **Transfers** grew until they saw their own queue. They now stay within 70% of the links' measured rate, less the live media. The audio's p99 delay fell from 220 to 80 ms at
-  300 kbit/s, where the file gets 93 kbit/s instead of 147, and from 200 to 160 ms at 2 Mbit/s. At 150 kbit/s with jitter, one of ten calls still loses 14 frames.
+- **Transfers** grew until they saw their own queue. They now stay within 70% of the links' measured rate, less the live media. The audio's p99 delay fell from 220 to 100 ms at
+  300 kbit/s, where the file gets 115 kbit/s instead of 147, and from 200 to 160 ms at 2 Mbit/s. At 150 kbit/s with jitter, one of five calls had lost 40 frames, and none of ten does.
   A fixed limit kept one transfer at 56 kbit/s of 2,000, because jitter spreads trains and a link that is never filled measures no more. So it grows slowly, and ends at 20 ms of jitter.
 - **Failed:** taking the delay at the lowest rate as a transfer's baseline gave it 130 to 820 kbit/s under 150 ms of jitter, but delayed the audio by up to 940 ms. With the limit above it got 19 to 228.
 
@@ -92,7 +93,8 @@ age in units of 2 ms instead of 16 gains 12 ms, which matters at that edge. Long
 - Relays forward in order, so a packet that one hop repairs delays those behind it on both. Forwarding out of order is not built.
 - A call starts its video at an assumed 2 Mbit/s. Behind a token bucket of 128 kbit/s, that costs over a second of audio.
 - A publisher whose own uplink is narrow changes its relay about every 6 s, and each new link probes anew.
-- Bursts take over 200 kbit/s.
+- Bursts take about 200 kbit/s.
+- Beside a download, 4.8% of the audio misses 1,200 ms, against a target of 2.5%. Recovery from an outage can exceed its target of 1 s.
 - Two copies instead of three cost delay: on the busy night's links, the p99 of audio calls was about 220 ms instead of 160. That was not measured again with parities.
 - A relay needed the same CPU time for an audio call as before the compact packet: 0.42 against 0.41 cores for 300 calls.
 - A frame longer than `max_audio_length` doubles the padding, and an encoder that sends nothing in silence shows the silence.
