@@ -73,7 +73,7 @@ of its time, and its figures are not updated. The [docs](../README.md#documentat
 | [bundle-layers](bundle-layers.md) | Layers, and one signature for a batch |
 | [link-cipher](link-cipher.md) | A vectorized AES-GCM-SIV against a digest nonce |
 | [shared-digest-cipher](shared-digest-cipher.md) | Hashing a symbol once for all links, and why that is secure |
-| [viewers-per-thread](viewers-per-thread.md) | Cheaper joins, the send interval's control, and why a thread holds 1.4 and not 2.5 times the viewers |
+| [viewers-per-thread](viewers-per-thread.md) | Cheaper joins, the send interval's control, and why a thread holds 1.75 and not 2.5 times the viewers |
 | [send-path](send-path.md) | `sendmmsg` with GSO against io_uring |
 | [udp-io](udp-io.md) | The socket layer and the event loop |
 | [client-cpu](client-cpu.md) | The CPU time of `publish`, `watch` and `call` |

@@ -3,7 +3,7 @@
 **Problem.** Since [a restored snapshot repeated nonces](bug-snapshot-repeats-nonces.md), links use AES-GCM-SIV. That took 45% of
 a relay thread, because `aws-lc` computes it with 128-bit instructions.
 
-**Decision:** the same cipher, vectorized in `crypto`. Nothing changes on the wire, so no composition needs a review.
+**Decision:** the same cipher, vectorized in `crypto`. Nothing changes on the wire, so no composition needs a review. A busy relay later got [a cheaper composition](shared-digest-cipher.md) of its parts.
 
 ## Options
 

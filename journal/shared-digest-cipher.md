@@ -47,3 +47,21 @@ No primitive is new: the tag and the counter mode are the two halves of the vect
 
 A model that did not design it checked the argument against `digest_siv.rs` and the link's key derivation: the two keys are disjoint parts of one KDF output, the prefix has a fixed length,
 the packet type is in the nonce, and a failed opening erases the plaintext. It found no fault. It did not read the vectorized halves again.
+
+## Gain and cost
+
+| | AES-GCM-SIV | Shared digest |
+| --- | --- | --- |
+| Sealing's share of a relay thread, with AVX2 on Zen 5 and 1,800 viewers (one profile each) | 19.7% | 12.4%: counter mode 6.3, tags 3.6, and packets that are not shared 2.5. SHA-256 adds up to 1.6 |
+| Opening 1,424 B in WebAssembly (`experiments/link-cipher`) | 29.1 µs | 28.6 µs |
+| The load generator's cores for 4,200 lossy viewers on Zen 3, three runs | 2.6–2.8 | 3.0–3.2 |
+| Bytes on the wire | The same | The same |
+
+A native viewer so pays about 0.1 ms more CPU time a second, for SHA-256. That is why only a link with a send interval of 100 ms or more counts as sharing a batch. The first five
+such links use AES-GCM-SIV, because hashing a symbol costs about as much as six of them save (computed). Calls never share a batch.
+
+| Rejected on paper | Why |
+| --- | --- |
+| Interleaving POLYVAL with the counter mode | We expect both to use the same execution units on Zen 3, and did not check that |
+| CBC-MAC as the tag | About 2% of the thread cheaper, but one more mode to implement |
+| [A digest nonce with AEGIS](link-cipher.md) | 8 bytes a datagram and a C library, and it measured little faster than AES-GCM-SIV |

@@ -2,7 +2,7 @@
 // `cargo build --release --lib -p experiment-link-cipher --target wasm32-unknown-unknown`.
 import { readFileSync } from "node:fs";
 
-const NAMES = ["GCM-SIV, RustCrypto", "AEGIS-128L", "AEGIS-128X2", "AEGIS-128X4"];
+const NAMES = ["GCM-SIV, RustCrypto", "AEGIS-128L", "AEGIS-128X2", "AEGIS-128X4", "Shared digest"];
 const PACKET_COUNT = 2000;
 const RUN_COUNT = 15;
 

@@ -3,6 +3,7 @@
 #![allow(missing_docs)]
 
 mod digest_nonce;
+mod shared_digest;
 // The product's files, so that each set of instructions can be selected.
 #[cfg(target_arch = "x86_64")]
 #[path = "../../../crates/crypto/src/native/aes_gcm_siv/vectorized.rs"]
@@ -22,6 +23,12 @@ const HEADER_LENGTH: usize = 12;
 const TAG_LENGTH: usize = 16;
 /// The packets that a link seals at once.
 pub const GROUP_PACKET_COUNT: usize = 8;
+
+/// The included files name it.
+pub struct TagInput {
+    pub nonce: [u8; HEADER_LENGTH],
+    pub associated_data: [[u8; 16]; 3],
+}
 
 #[inline(always)]
 fn split_packet(packet: &mut [u8]) -> (&mut [u8; HEADER_LENGTH], &mut [u8], &mut [u8; TAG_LENGTH]) {
@@ -103,6 +110,7 @@ pub fn list_portable_ciphers() -> Vec<(String, Box<dyn Cipher>)> {
         ("Digest nonce, AEGIS-128L".into(), Box::new(DigestNonceKey::<1>::new(&[1; 16], [2; 16]))),
         ("Digest nonce, AEGIS-128X2".into(), Box::new(DigestNonceKey::<2>::new(&[1; 16], [2; 16]))),
         ("Digest nonce, AEGIS-128X4".into(), Box::new(DigestNonceKey::<4>::new(&[1; 16], [2; 16]))),
+        ("Shared digest, RustCrypto".into(), Box::new(shared_digest::SharedDigestKey::new([1; 16], [2; 16]))),
     ]
 }
 
