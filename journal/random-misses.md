@@ -56,4 +56,4 @@ With 6,000 viewers on four relays and an outage of 2 s, the handshakes beyond th
 
 Ten real calls lost 32 frames in the 44th restart. One had moved to a transit, and its reporter then linked to the source's relay. The source proposed that direct path, and at once a standby at the reporter's old relay.
 The second proposal arrived first, which replaced the transit's bridge and voided the first one for 0.9 s. A source now proposes standbys only once its path is bridged, and the end of a transit is a planned move.
-A reporter also returns to its zone after a false silence, as a source did.
+A reporter also returns to its zone after a false silence, as a source did. The real calls were not run again.
