@@ -76,6 +76,23 @@ Up to 256 forged requests waited in one queue with the clients that had answered
 unproven address now gets a retry if it would wait for over 100 ms, and each retry is sent twice. In simulated time at 20% loss, the median handshake during a flood
 fell from 3.25 to 0.55 s. Of 2,000, 28 still took over 3 s, and 36 with single retries: the retry is one more exchange under the client's backoff. The player's racing is not in that figure.
 
+On real processes, with 1,600 lossy viewers and 50,000 such packets a second from one address, the slowest join took 1.9 s in each of three runs, as it did without a flood.
+
+## Results
+
+Three searches of two runs each at `97c897da`, which also has the shared-digest cipher and a budget for bursts of TLS handshakes. The two scenarios ran at once.
+
+| Scenario | Passed | Failed |
+| --- | --- | --- |
+| `capacity-browser` | 2,250, 2,450, 2,450, 2,650 | 2,450, 2,650 |
+| `capacity-browser-clean` | 3,600, 3,800, 4,000 | 3,600, 3,800, 3,800 |
+
+Every failure missed a bound on delay at 72 to 77% utilization, and one at 3,800 also violated P5. Their cause was not traced. 2,800 lossy viewers were not run at this commit, and had failed at every earlier one.
+In another session on the same kind of host, `418123f` passed `capacity-lossy` with 2,400 native viewers in three runs of three, and with 2,800 and 3,200 in one each.
+
+[Twenty real pages](../docs/performance.md#browser-viewers-per-relay-core) beside 2,800 emulated ones resumed within 3 s in 31 of 34 failovers. In a run before standby sessions and that budget, it was 28 of 29,
+and the emulated ones' p99 was 2.9 to 4.6 s. The slow ones belong to crowds of over 1,200, and were not traced.
+
 ## The roofline
 
 The thread's time for a clean viewer-second of 165 kB, at 4,000 viewers and with the [shared-digest cipher](shared-digest-cipher.md):

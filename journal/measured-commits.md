@@ -4,6 +4,7 @@
 
 | Figures | Commit |
 | --- | --- |
+| Browser viewers per relay core | `97c897da` |
 | 5,000 to 7,000 lossy viewers | `4d6435a` |
 | All other capacities and delays, the other relays, the 40,000-viewer nights, `sim`, `bench` and the three sites | `6be55d9` |
 | `evening`, and `mass-removal` on a large machine | `ec46b1f` |
