@@ -32,6 +32,8 @@ The fifth's misses are small, but it leaves a question that one machine cannot a
 the relay tree is deeper, and each of four distributors serves 10,000 viewers? The generator alone needs about 90 cores for that. The smallest layout is one machine of 8 vCPUs for each of
 the 20 zones, and one for the publisher.
 
+The first run overloaded those machines, so its timings are void. The second asks the same question with a quarter of the video's rate.
+
 ## Bottlenecks
 
 1. **Distributors dropped merged datagrams.** Their socket in `bench` has timestamps and, on several machines, a wildcard address. Three control messages
