@@ -33,6 +33,31 @@ the relay tree is deeper, and each of four distributors serves 10,000 viewers? T
 the 20 zones, and one for the publisher.
 
 The first run overloaded those machines, so its timings are void. The second asks the same question with a quarter of the video's rate.
+Both ran `97c897da` with seed 52 and an MTU of 1,500, on different hosts, whose speeds vary by up to a factor of two. **Both violated P5 widely,** and missed 11 of the 12 other bounds.
+
+| | Full rate | A quarter of the video |
+| --- | --- | --- |
+| Links, by TCP with all machines at once: least, median, most | 119, 766, 1,817 Mbit/s | 232, 826, 1,469 Mbit/s |
+| The machines' mean CPU use | 80 to 100% | 52 to 96% |
+| Cores of the generator; of the relays | 76; 32 | 67; 27 |
+| Generator's lag, p99 / max; machines with a p99 under 50 ms | 206 / 8,901 ms; 0 of 20 | 58 / 7,295 ms; 9 of 20 |
+| Steady frames delivered; frozen | 89.7%; 33% | 95.8%; 8.6% |
+| Joins over 3 s; resumptions over 3 s | 20,656; 11,711 | 10,031; 7,830 |
+| Resumption, p50 / p99 | 1.2 / 13.9 s | 1.4 / 23.0 s |
+| After the publisher's restart, p50 / p99 | 1.5 / 8.7 s | 1.1 / 5.0 s |
+| Removal: slowest confirmation; longest lockout | 51 s; 2,233 ms | 71 s; 2,319 ms |
+
+Neither run measures the product's timings alone. They do show the following, by coincidence in time and by counters; none of it is reproduced or fixed.
+
+- **The layout shares the control plane's CPUs with the generator.** The roster nodes run in the last five zones and the distributors in the last four. This seed takes two relays from
+  each of three of those. In the second run, those three machines had 89 to 96% of their CPUs in use, and two of them had nearly no video for 50 s or more, long after their relays were back.
+  `bench` needs a way to give roster nodes and distributors machines of their own.
+- **Slow distributors or roster nodes freeze healthy zones.** Up to 46% of an idle zone's video froze from 60 to 87 s, and up to 47% again when the two empty roster nodes returned. Viewers reported
+  456,000 failed key sources, and left 27,000 relays for withheld keys. The distributors made 165,000 admissions for about 70,000 viewers, and 45,000 of those were never confirmed.
+  So a late key makes viewers change both their distributor and their relay, which adds load where it is short.
+- **The fallback to the embedded distributor fills the publisher's uplink.** In the first run, two roster nodes died at 115 s, and the other three were on overloaded machines. The publisher then sent about
+  5.3 Mbit/s into its link of 5, and nearly all video was frozen from 117 s until its restart at 135 s. It never paused. The fifth's first run had the same ending.
+- **A lower bitrate hardly lowers the generator's cost,** probably because relays spend their spare time on shorter batches. A valid run needs more or larger client machines.
 
 ## Bottlenecks
 
