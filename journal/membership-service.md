@@ -37,6 +37,7 @@ windows of a few milliseconds. `membership::interleavings` pauses one request af
 | --- | --- |
 | A command's removal right after a replacement had the serial of the lease's end, counted as the service's own, and was undone | Only a serial below the lease's end is the service's |
 | A removal that outlasted its lease took a later serial, and counted as a command's, so an active member lapsed | The serial is fixed before the lease is written. Recording it as the own serial was not enough, since a readmission in between raises it by 1 |
+| Found by a later test: an activation from a clock that was 30 s ahead outranked a command's later removal, so its repetition readmitted the member | Such an activation is recorded again once its ticket is issued. A removal that is then in force has followed it |
 | A paused renewal readmitted the subscriber after a newer lapse. It returned no link, but `import --reissue` then did | A request that has issued and then finds a lapse removes again |
 
 **Load.** Two instances, three roster nodes and the test share three or four CPUs of a busy machine, with 400,000 members, and an instance and a roster node are killed every 3 s.

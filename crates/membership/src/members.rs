@@ -103,7 +103,10 @@ impl Member<'_> {
                     let has_removed_alias = was_skipped && record.register.state == SubscriberState::Absent;
                     let ticket = self.issue_ticket(record.requires_readmission() || has_removed_alias).await?;
                     (was_skipped, has_issued) = (ticket.is_none(), has_issued || ticket.is_some());
-                    if let Some(ticket) = ticket
+                    let is_early = events.activation_time > get_time_s().max(events.early_activation_time);
+                    if ticket.is_some() && is_early {
+                        self.raise_fields(&[(Field::EarlyActivation, events.activation_time)]).await?;
+                    } else if let Some(ticket) = ticket
                         && self.read_events().await? == events
                     {
                         return Ok(Outcome::Active(Box::new(ticket)));

@@ -31,11 +31,19 @@ pub enum Field {
     Replacement = 3,
     LeaseEnd = 4,
     OwnSerial = 5,
+    EarlyActivation = 6,
 }
 
 impl Field {
-    pub const ALL: [Self; 6] =
-        [Self::Activation, Self::Lapse, Self::AppliedLapse, Self::Replacement, Self::LeaseEnd, Self::OwnSerial];
+    pub const ALL: [Self; 7] = [
+        Self::Activation,
+        Self::Lapse,
+        Self::AppliedLapse,
+        Self::Replacement,
+        Self::LeaseEnd,
+        Self::OwnSerial,
+        Self::EarlyActivation,
+    ];
 
     pub fn get_key(self, id: SubscriberId) -> SubscriberId {
         SubscriberId(truncate(&hash_parts("blindrelay member event", &[&id.0, &[self as u8]])))
@@ -61,6 +69,8 @@ pub struct Events {
     pub lease_end: u32,
     /// The highest serial that an instance has revoked.
     pub own_serial: u32,
+    /// The latest activation whose ticket was issued before its time, because the site's clock is ahead.
+    pub early_activation_time: EventTime,
 }
 
 impl Events {
@@ -73,6 +83,7 @@ impl Events {
             replacement_time: get_value(Field::Replacement),
             lease_end: get_value(Field::LeaseEnd),
             own_serial: get_value(Field::OwnSerial),
+            early_activation_time: get_value(Field::EarlyActivation),
         }
     }
 }
@@ -98,13 +109,15 @@ impl Record {
 
     /// Returns the time of the latest lapse. A removal by an administrator counts as one, and its bound is its time.
     pub fn get_lapse_time(&self) -> EventTime {
-        let Events { lapse_time, lease_end, own_serial, .. } = self.events;
+        let Events { lapse_time, lease_end, own_serial, early_activation_time, .. } = self.events;
         let bound_time = Some(self.removal_bound.0).filter(|bound| *bound >= lease_end);
         // A full roster and the release 0.1.0 store no bound, so only the serial shows their removals.
         let min_serial = if lease_end == 0 { 0 } else { lease_end.saturating_add(MAX_SERIAL_LEAD_S) };
         let serial = self.register.revoked_serial.0.max(1);
         let serial_time = Some(serial).filter(|serial| *serial > own_serial && *serial >= min_serial);
-        lapse_time.max(bound_time.max(serial_time).filter(|_| self.requires_readmission()).unwrap_or(0))
+        let removal_time = bound_time.max(serial_time).filter(|time| *time > 0 && self.requires_readmission());
+        // A removal that is in force has followed every activation whose ticket was issued.
+        lapse_time.max(removal_time.map_or(0, |time| time.max(early_activation_time)))
     }
 
     /// Returns `None` for an unknown member. Of two events with the same time, the lapse counts.

@@ -70,6 +70,16 @@ fn commands_and_the_service_share_a_channel() {
 }
 
 #[test]
+fn repeated_activation_from_a_fast_clock_does_not_undo_a_removal() {
+    let cluster = start_cluster(1);
+    let (service, event_time) = (Instance::start(&cluster, ""), get_now().wall.0 + 300);
+    assert_eq!(service.set_status("ada", "active", event_time), "active");
+    cluster.run_command("subscriber remove --channel news ada@example.org");
+    assert_eq!(service.set_status("ada", "active", event_time), "lapsed");
+    assert_eq!(service.set_status("ada", "active", event_time + 1), "active");
+}
+
+#[test]
 fn invalid_request_gets_a_code_and_changes_nothing() {
     let cluster = start_cluster(1);
     let service = Instance::start(&cluster, "");
