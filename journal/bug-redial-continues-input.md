@@ -18,3 +18,6 @@ A field in every sealed message also fails, because a frame can overtake the fir
 **Fix.** A reply to the current caller names the call's first hello, and the listener drops that session if the call ends before the confirmation. A source whose session belongs to another call gives up its
 pending reliable frames and reports `Redialed`. Like a reporter, it refuses frames until its owner has read that call's `Connected`, so the command's logic for a new recipient applies unchanged.
 A source's transfer progress still covers all its calls, so that `wait_for_receipts` cannot succeed after a loss.
+
+**A second independent test** found the other direction: a source output the fragment of a crashed listener's file and then the whole file, and exited with 0. It now fails if a call is lost after
+it has output a reliable frame. Its encoder also kept running while the new call rang, without sending; ringing now stops it.

@@ -22,7 +22,7 @@ use tokio::sync::mpsc;
 use super::MEDIA_HELP;
 use super::answer::{AnswerChoice, discard_typed_input, read_answers, show_question};
 use super::chat::{ChatOptions, ChatSession};
-use super::session::{Client, SessionOptions, State, UnconfirmedFrames, Update, run_session};
+use super::session::{Client, RINGING_STATE_NAME, SessionOptions, State, UnconfirmedFrames, Update, run_session};
 use super::sink::{Sink, SinkOptions};
 use super::source::{InputMode, SenderRole, Source, SourceOptions};
 use super::totals::Totals;
@@ -138,6 +138,9 @@ struct Party {
     unconfirmed_frame_count: Cell<u64>,
     /// The reliable frames that were not confirmed in a listener's calls before `connected_call`.
     earlier_undelivered_count: Cell<u64>,
+    /// Whether a reliable frame has been output, and whether a source's call was lost after that.
+    has_reliable_output: Cell<bool>,
+    is_output_interrupted: Cell<bool>,
 }
 
 impl CallCommand {
@@ -249,6 +252,8 @@ impl Party {
             audio_length: Cell::new(0),
             unconfirmed_frame_count: Cell::new(0),
             earlier_undelivered_count: Cell::new(0),
+            has_reliable_output: Cell::new(false),
+            is_output_interrupted: Cell::new(false),
         }
     }
 
@@ -350,9 +355,9 @@ impl Party {
                     discard_typed_input();
                     show_question(&question);
                 }
-                State::new("ringing", question)
+                State::new(RINGING_STATE_NAME, question)
             }
-            CallState::Ringing { .. } => State::new("ringing", "waiting for the reporter to accept the call"),
+            CallState::Ringing { .. } => State::new(RINGING_STATE_NAME, "waiting for the reporter to accept the call"),
             CallState::Connected { invite, safety_code } => {
                 let party = self.describe_party(invite);
                 let message = format!("the safety code is {safety_code}; check that {party} sees the same");
@@ -432,6 +437,7 @@ impl Client for Party {
                     }
                 }
                 CallEvent::Frame(received) | CallEvent::TransferFrame { frame: received, .. } => {
+                    self.has_reliable_output.update(|has_output| has_output || received.is_reliable);
                     return Some(Update::Frame(received));
                 }
                 CallEvent::Gap { frame_count } => return Some(Update::Gap { frame_count }),
@@ -443,6 +449,7 @@ impl Client for Party {
                 CallEvent::Incoming { call, .. } => self.incoming_call.set(Some(call)),
                 CallEvent::Redialed { call } => {
                     self.incoming_call.set(Some(call));
+                    self.is_output_interrupted.set(self.has_reliable_output.get());
                     self.chat.close_chat().await;
                     self.output.print_notice(
                         json!({ "event": "redialed" }),
@@ -489,6 +496,13 @@ impl Client for Party {
     async fn wait_for_delivery(&self) {
         // `get_unconfirmed_frames` reports a failure, unless the receipts still arrive during the hang-up.
         let _ = self.call.wait_for_receipts().await;
+        self.chat.wait_for_lines().await;
+    }
+
+    fn check_end(&self) -> Result<()> {
+        let message =
+            "the reporter lost the call while sending a file or data, so the output may lack or repeat a part";
+        if self.is_output_interrupted.get() { Err(failure!(Unavailable, "{message}")) } else { Ok(()) }
     }
 
     fn get_unconfirmed_frames(&self) -> UnconfirmedFrames {

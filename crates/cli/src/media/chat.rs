@@ -1,6 +1,6 @@
 //! The text and the files of `call`.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::future::pending;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -16,7 +16,7 @@ use tokio::sync::{mpsc, watch};
 
 use super::line_input::{check_line_input, spawn_line_reader};
 use crate::failure::failure;
-use crate::output::Output;
+use crate::output::{Output, format_count};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -52,6 +52,9 @@ pub struct ChatSession {
     current: watch::Sender<Option<CallChat>>,
     /// The first text or file of the flags that is not confirmed, and why.
     failure: RefCell<Option<String>>,
+    /// The lines of `--text-input` that were read during a call: those in progress, and those that have failed.
+    pending_line_count: watch::Sender<usize>,
+    failed_line_count: Cell<usize>,
 }
 
 impl ChatSession {
@@ -70,7 +73,14 @@ impl ChatSession {
         }
         let has_items = options.send_text.len() + options.send_file.len() > 0;
         let failure = RefCell::new(has_items.then(|| "the text or the files were not confirmed".to_owned()));
-        Ok(Self { options, output, current: watch::Sender::new(None), failure })
+        Ok(Self {
+            options,
+            output,
+            current: watch::Sender::new(None),
+            failure,
+            pending_line_count: watch::Sender::new(0),
+            failed_line_count: Cell::new(0),
+        })
     }
 
     pub fn get_chat(&self) -> Option<CallChat> {
@@ -115,25 +125,38 @@ impl ChatSession {
     pub async fn send_lines(&self) {
         let Some(path) = self.options.text_input.clone() else { return pending().await };
         let (sender, mut lines) = mpsc::unbounded_channel();
-        let (current, output) = (self.current.subscribe(), self.output);
+        let (current, output, pending_count) = (self.current.subscribe(), self.output, self.pending_line_count.clone());
         // A line belongs to the call during which it was read, and never to a later one.
-        spawn_line_reader(output, "--text-input", path, move |line| {
-            drop(sender.send((line, current.borrow().clone())))
+        spawn_line_reader(output, "--text-input", path, move |line| match current.borrow().clone() {
+            _ if line.is_empty() => {}
+            Some(chat) => {
+                pending_count.send_modify(|count| *count += 1);
+                let _ = sender.send((line, chat));
+            }
+            None => output.print_warning("a line of --text-input was dropped, because no call is connected"),
         });
         while let Some((line, chat)) = lines.recv().await {
-            let result = match chat {
-                _ if line.is_empty() => continue,
-                Some(chat) => self.report_delivery("the text", chat.send_text(line).await),
-                None => Err("a line of --text-input was dropped, because no call is connected".to_owned()),
-            };
-            result.unwrap_or_else(|message| self.output.print_warning(message));
+            if let Err(message) = self.report_delivery("the text", chat.send_text(line).await) {
+                self.failed_line_count.update(|count| count + 1);
+                self.output.print_warning(message);
+            }
+            self.pending_line_count.send_modify(|count| *count -= 1);
         }
         pending().await
     }
 
-    /// Fails unless all texts and files of the flags are confirmed.
+    /// Waits until each line of `--text-input` that has been read is confirmed or has failed.
+    pub async fn wait_for_lines(&self) {
+        let _ = self.pending_line_count.subscribe().wait_for(|count| *count == 0).await;
+    }
+
+    /// Fails unless all texts and files of the flags, and all lines that were read during a call, are confirmed.
     pub fn check_delivery(&self) -> Result<()> {
-        self.failure.take().map_or(Ok(()), |message| Err(failure!(Unavailable, "{message}")))
+        self.failure.take().map_or(Ok(()), |message| Err(failure!(Unavailable, "{message}")))?;
+        match self.failed_line_count.get() + *self.pending_line_count.borrow() {
+            0 => Ok(()),
+            count => Err(failure!(Unavailable, "{} of --text-input did not arrive", format_count(count, "line"))),
+        }
     }
 
     fn report_delivery(&self, subject: &str, result: Result<(), DeliveryError>) -> Result<(), String> {

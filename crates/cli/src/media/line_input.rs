@@ -22,7 +22,7 @@ pub fn check_line_input(flag: &str, path: &Path) -> Result<()> {
 }
 
 /// Starts a thread that passes each line of `path` to `handle_line`, and an empty line whenever a writer has closed it.
-/// A line above `MAX_TEXT_LENGTH` bytes is split.
+/// `handle_line` must refuse a line above `MAX_TEXT_LENGTH` bytes, which may be truncated.
 pub fn spawn_line_reader(
     output: Output,
     flag: &'static str,
@@ -32,15 +32,22 @@ pub fn spawn_line_reader(
     // A named pipe opens only once it has a writer, and ends with each writer.
     std::thread::spawn(move || {
         while let Ok(mut reader) = File::open(&path).map(BufReader::new) {
-            let mut line = Vec::new();
-            while (&mut reader).take(MAX_TEXT_LENGTH as u64).read_until(b'\n', &mut line).is_ok_and(|length| length > 0)
-            {
-                handle_line(String::from_utf8_lossy(&line).trim_end().to_owned());
-                line.clear();
-            }
+            std::iter::from_fn(|| read_line(&mut reader)).for_each(&mut handle_line);
             handle_line(String::new());
             std::thread::sleep(REOPEN_DELAY);
         }
         output.print_warning(format_args!("{flag} {path:?} can no longer be opened"));
     });
+}
+
+/// Returns the next line, or `None` at the end. Of a line that exceeds `MAX_TEXT_LENGTH`, it returns a prefix that does too.
+fn read_line(reader: &mut impl BufRead) -> Option<String> {
+    // This leaves room for CRLF.
+    let (mut line, max_length) = (Vec::new(), MAX_TEXT_LENGTH + 2);
+    reader.by_ref().take(max_length as u64).read_until(b'\n', &mut line).ok().filter(|length| *length > 0)?;
+    if line.len() == max_length && !line.ends_with(b"\n") {
+        reader.skip_until(b'\n').ok()?;
+        return Some(String::from_utf8_lossy(&line).into_owned());
+    }
+    Some(String::from_utf8_lossy(&line).trim_end().to_owned())
 }

@@ -59,3 +59,20 @@ fn line_from_before_the_call_is_not_sent() {
     caller.wait_for_stderr("\"text\":\"in time\"");
     assert_eq!(caller.get_events("text").len(), 1);
 }
+
+#[test]
+fn end_of_the_input_waits_for_queued_lines_and_a_long_line_is_a_failure() {
+    let cluster = Cluster::start(1, 1);
+    cluster.run_command("invite create source --output source.invite");
+    nix::unistd::mkfifo(&cluster.get_path("lines"), nix::sys::stat::Mode::S_IRWXU).unwrap();
+    let listener = cluster.spawn_process("call listen --video-kbps 0");
+    let mut caller = cluster.spawn_process("call dial source.invite --text-input lines --input - --input-mode live");
+    caller.wait_for_state("connected");
+    let text = String::from_iter((0..100).map(|index| format!("{index}\n")));
+    // The last line exceeds the pipe, so the others have been read when the write returns.
+    cluster.write_file("lines", text + &"é".repeat(100_000) + "\n");
+    caller.assert_exit(3);
+    caller.wait_for_stderr("1 line of --text-input did not arrive");
+    listener.wait_for_state("ended");
+    assert_eq!(listener.get_events("text").len(), 100);
+}

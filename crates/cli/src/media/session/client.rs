@@ -12,6 +12,8 @@ use crate::media::totals::Totals;
 
 /// The name of the state after a call, and of a client's final state.
 const ENDED_STATE_NAME: &str = "ended";
+/// The name of the state of a call that has not been accepted.
+pub const RINGING_STATE_NAME: &str = "ringing";
 pub const STANDBY_STATE_NAME: &str = "standby";
 
 /// A client's state in plain terms.

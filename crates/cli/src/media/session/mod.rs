@@ -17,7 +17,7 @@ use blindrelay_client::NetworkOptions;
 use blindrelay_net::LinkProfile;
 use clap::Args;
 
-pub use self::client::{Client, STANDBY_STATE_NAME, State, UnconfirmedFrames, Update};
+pub use self::client::{Client, RINGING_STATE_NAME, STANDBY_STATE_NAME, State, UnconfirmedFrames, Update};
 use self::printer::EventPrinter;
 use self::sender::Sender;
 use super::sink::Sink;

@@ -8,7 +8,7 @@ use anyhow::Result;
 use blindrelay_client::{Error, SealError};
 use tokio::sync::Notify;
 
-use super::client::{Client, State};
+use super::client::{Client, RINGING_STATE_NAME, State};
 use super::delivery::Delivery;
 use crate::failure::failure;
 use crate::media::source::{Input, InputMode, SenderRole, Source, is_data};
@@ -78,7 +78,7 @@ impl<'a, C: Client> Sender<'a, C> {
             true => state.has_new_recipient,
             false => state.is_established && !self.has_recipient.get(),
         };
-        if is_start || state.is_ended() {
+        if is_start || state.is_ended() || state.name == RINGING_STATE_NAME {
             self.end_call();
         }
         if is_start && !self.is_closed.get() && !self.has_lost_file_recipient() {

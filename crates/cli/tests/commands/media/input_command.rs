@@ -185,3 +185,15 @@ fn file_that_another_listener_gets_the_remainder_of_is_a_failure() {
     cluster.write_file("resume", "");
     assert_ne!(caller.wait_for_exit(), 0, "the file is split between two calls");
 }
+
+#[test]
+fn caller_fails_if_a_listener_restarts_while_it_sends_a_file() {
+    let cluster = start_cluster();
+    let listener = spawn_sender(&cluster, "call listen --input-mode file", r"printf '\0\0\0\1a'; exec sleep 600");
+    let mut caller = spawn_sender(&cluster, "call dial source.invite --output -", "exec sleep 600");
+    wait_until(|| !caller.get_stdout().is_empty(), || caller.get_stderr());
+    drop(listener);
+    let _listener = spawn_sender(&cluster, "call listen --input-mode file", r"printf '\0\0\0\1a\0\0\0\1b'");
+    caller.assert_exit(3);
+    caller.wait_for_stderr("may lack or repeat a part");
+}
