@@ -19,6 +19,8 @@ use crate::failure::failure;
 use crate::output::{Output, format_count};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
+/// As long as a file waits for a receipt.
+const LINE_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Args)]
 #[command(next_help_heading = "Text and files")]
@@ -145,9 +147,14 @@ impl ChatSession {
         pending().await
     }
 
-    /// Waits until each line of `--text-input` that has been read is confirmed or has failed.
+    /// Waits until each line of `--text-input` that has been read is confirmed or has failed, or none is for `LINE_TIMEOUT`.
     pub async fn wait_for_lines(&self) {
-        let _ = self.pending_line_count.subscribe().wait_for(|count| *count == 0).await;
+        let mut counts = self.pending_line_count.subscribe();
+        while let count @ 1.. = { *counts.borrow_and_update() } {
+            if tokio::time::timeout(LINE_TIMEOUT, counts.wait_for(|new_count| *new_count < count)).await.is_err() {
+                return;
+            }
+        }
     }
 
     /// Fails unless all texts and files of the flags, and all lines that were read during a call, are confirmed.
