@@ -35,3 +35,16 @@ After, in one run on an empty build directory and a shared machine: 938 s, which
 | The player's tests | 194 | 366 |
 | Planted defects | 419 | 209 |
 | The simulator's tests | 419 | About 519 |
+
+With the call pages, the studio and more sweeps it took 952 s, of which the last 100 were one binary, `narrow_uplink`, whose tests use one thread each. That binary now starts beside the tests in real time.
+One run on an empty build directory then took 869 s:
+
+| Step | Start, s | Seconds |
+| --- | --- | --- |
+| The tests' build | 1 | 206 |
+| Fuzz targets, then experiments | 1 | 588 |
+| Tests in real time | 210 | 256 |
+| `narrow_uplink` | 210 | 659 |
+| The player's tests | 466 | 193 |
+| Planted defects | 466 | 289 |
+| The simulator's other tests | 466 | 367 |
