@@ -59,6 +59,11 @@ Neither run measures the product's timings alone. They do show the following, by
   5.3 Mbit/s into its link of 5, and nearly all video was frozen from 117 s until its restart at 135 s. It never paused. The fifth's first run had the same ending.
 - **A lower bitrate hardly lowers the generator's cost,** probably because relays spend their spare time on shorter batches. A valid run needs more or larger client machines.
 
+### With a separate control plane
+
+The question stays, since no run has answered it. A zone cannot span machines: its 3 Gbit/s exceed the links. So there are again 20 zones of 8 vCPUs, but the
+roster nodes and distributors get machines of their own (`--control-hosts`), the slowest hosts take those roles, and the generators run at a lower priority than the relays.
+
 ## Bottlenecks
 
 1. **Distributors dropped merged datagrams.** Their socket in `bench` has timestamps and, on several machines, a wildcard address. Three control messages

@@ -23,7 +23,7 @@ use super::pipe::{Status, WorkerConfig, write_message};
 use super::settings::Layout;
 use crate::actor::{Context, Generator, Network, Share, SocketId};
 use crate::plan::{Fault, Member, Plan};
-use crate::record::{Histogram, Record, round_up_to_ms};
+use crate::record::{Record, round_up_to_ms};
 
 /// Equals the granularity of the emulated links, so the tick adds nothing to the delay of an inbound datagram.
 const TICK: Duration = Duration::from_millis(2);
@@ -156,7 +156,7 @@ pub fn run_generator(
     let mut events = Events::with_capacity(MAX_EVENT_COUNT);
     generator.enable_lookahead();
     let measured_times = context.origin..context.origin + context.plan.scenario.get_duration();
-    let (mut lags, mut max_recent_lag) = (Histogram::default(), Duration::ZERO);
+    let (mut lags, mut max_recent_lag) = (Record::default(), Duration::ZERO);
     let (mut turn_start, mut next_status) = (get_instant(), Instant::ZERO);
     loop {
         let due_time = wait_for_tick(turn_start);
@@ -183,8 +183,10 @@ pub fn run_generator(
         network.error.take().map_or(Ok(()), Err)?;
 
         if measured_times.contains(&due_time) {
-            lags.record(now.instant - due_time);
-            max_recent_lag = max_recent_lag.max(now.instant - due_time);
+            let lag = now.instant - due_time;
+            lags.generator_lag_ms.record(lag);
+            lags.raise_lag((due_time - context.origin).as_secs() as usize, round_up_to_ms(lag));
+            max_recent_lag = max_recent_lag.max(lag);
         }
         if share.clients.is_some() && now.instant >= next_status {
             next_status = now.instant + STATUS_INTERVAL;
@@ -203,7 +205,7 @@ pub fn run_generator(
     };
     record.add_counters(role, &network.counters);
     if share.clients.is_some() {
-        record.generator_lag_ms = lags;
+        record.merge(lags);
     }
     network.save_record(record);
     network.error.map_or(Ok(()), Err)

@@ -27,7 +27,7 @@ pub struct MergeArgs {
 }
 
 /// The format version of a [`ShardRecord`].
-pub const SHARD_RECORD_VERSION: u8 = 3;
+pub const SHARD_RECORD_VERSION: u8 = 4;
 
 /// What the records of one run have in common.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -35,6 +35,7 @@ pub struct RunId {
     pub workload: Workload,
     pub shard_count: u32,
     pub server_host_count: Option<u32>,
+    pub control_host_count: u32,
     pub start_at_s: Option<f64>,
 }
 

@@ -94,6 +94,9 @@ pub struct BenchArgs {
     /// Run the publishers on the last host, and nothing else there
     #[arg(long, requires = "shard", help_heading = "Several machines")]
     publisher_host: bool,
+    /// Run roster nodes and key distributors on the last COUNT hosts before the publishers', and nothing else there
+    #[arg(long, value_name = "COUNT", default_value_t = 0, requires = "shard", help_heading = "Several machines")]
+    control_hosts: u32,
     /// The UDP port of clock probes. Relays and roster nodes use the following ports
     #[arg(long, value_name = "PORT", default_value_t = 7400, requires = "shard", help_heading = "Several machines")]
     base_port: u16,
@@ -160,6 +163,7 @@ impl BenchArgs {
                         shard_index,
                         server_host_count: self.server_hosts,
                         has_publisher_host: self.publisher_host,
+                        control_host_count: self.control_hosts,
                         base_port: self.base_port,
                     },
                     None,
@@ -187,7 +191,8 @@ impl BenchArgs {
         Ok(supervisor::run_shard(&options).and_then(|record| {
             let (layout, workload) = (&options.layout, options.workload.clone());
             let (shard_count, server_host_count) = (layout.get_shard_count(), layout.server_host_count);
-            let run = RunId { workload, shard_count, server_host_count, start_at_s: self.start_at };
+            let control_host_count = layout.control_host_count;
+            let run = RunId { workload, shard_count, server_host_count, control_host_count, start_at_s: self.start_at };
             let shard =
                 ShardRecord { version: merge::SHARD_RECORD_VERSION, run, shard_index: layout.shard_index, record };
             self.record.iter().try_for_each(|path| shard.save(path))?;

@@ -47,6 +47,8 @@ pub struct Layout {
     pub server_host_count: Option<u32>,
     /// The last host runs the publishers, and nothing else.
     pub has_publisher_host: bool,
+    /// This many hosts run the roster nodes and key distributors, and nothing else. Only the publishers' host follows them.
+    pub control_host_count: u32,
     /// The port of the clock service. The servers' ports follow it.
     pub base_port: u16,
 }
@@ -64,6 +66,7 @@ impl Layout {
                 shard_index: 0,
                 server_host_count: None,
                 has_publisher_host: false,
+                control_host_count: 0,
                 base_port,
             };
             let reservation = UdpSocket::bind((host, LOCAL_PORTS.start - 1))?;
@@ -86,7 +89,7 @@ impl Layout {
             ensure!(link.clock_rate_percent == 0.0, "link.{name}: only `sim` can apply clock_rate_percent");
         }
         let host_count = self.get_shared_host_count();
-        ensure!(host_count > 0, "--publisher-host needs at least 2 hosts");
+        ensure!(host_count > 0, "--publisher-host and --control-hosts leave no host for the relays");
         if let Some(count) = self.server_host_count {
             ensure!(
                 (1..host_count).contains(&count),
@@ -108,16 +111,23 @@ impl Layout {
         self.hosts.len() as u32
     }
 
-    /// Returns the number of hosts that run servers or clients.
+    /// Returns the number of hosts that run relays or clients.
     fn get_shared_host_count(&self) -> u32 {
-        self.get_shard_count() - u32::from(self.has_publisher_host)
+        (self.get_shard_count() - u32::from(self.has_publisher_host)).saturating_sub(self.control_host_count)
     }
 
     /// Returns the shard that runs the server or publisher `member`.
     pub fn get_shard(&self, member: Member) -> u32 {
         let server_host_count = self.server_host_count.unwrap_or(self.get_shared_host_count());
         match member {
-            Member::Publisher(_) if self.has_publisher_host => self.get_shared_host_count(),
+            Member::Publisher(_) if self.has_publisher_host => self.get_shard_count() - 1,
+            Member::Roster(index) if self.control_host_count > 0 => {
+                self.get_shared_host_count() + index % self.control_host_count
+            }
+            // Counted from the last control host, so that with enough hosts no roster node is beside a distributor.
+            Member::Distributor(index) if self.control_host_count > 0 => {
+                self.get_shared_host_count() + self.control_host_count - 1 - index % self.control_host_count
+            }
             Member::Relay(index) | Member::Publisher(index) => index % server_host_count,
             // Counted from the last host, so that the largest publisher has no roster node beside it.
             Member::Roster(index) | Member::Distributor(index) => server_host_count - 1 - index % server_host_count,
@@ -188,5 +198,31 @@ pub fn resolve_host(host: &str) -> anyhow::Result<IpAddr> {
     match addresses.map(|address| address.ip()).min_by_key(IpAddr::is_ipv6) {
         Some(address) => Ok(address),
         None => bail!("the host {host:?} has no address"),
+    }
+}
+
+#[test]
+fn control_hosts_run_only_roster_nodes_and_distributors() {
+    let text = "name = 'control'\nseed = 1\nduration_s = 5\n\
+        cluster = { relay_count = 4, roster_count = 3, distributor_count = 2 }";
+    let scenario = Scenario::parse(text).unwrap();
+    let create_layout = |shard_index, control_host_count| Layout {
+        hosts: (0..8).map(|index| IpAddr::from([127, 0, 0, 1 + index])).collect(),
+        shard_index,
+        server_host_count: None,
+        has_publisher_host: true,
+        control_host_count,
+        base_port: 7400,
+    };
+    let layout = create_layout(0, 5);
+    let topology = layout.create_topology(&scenario);
+    let shards: Vec<_> = topology.list_servers().map(|(member, _)| layout.get_shard(member)).collect();
+    assert_eq!(shards, [0, 1, 0, 1, 2, 3, 4, 6, 5]);
+    assert_eq!((layout.get_shard(Member::Publisher(0)), topology.zone_count), (7, 2));
+    let client_shards: Vec<_> = (0..8).filter_map(|index| create_layout(index, 5).get_client_shard()).collect();
+    assert_eq!(client_shards, [(0, 2), (1, 2)]);
+    for control_host_count in [7, u32::MAX] {
+        let error = create_layout(0, control_host_count).validate(&scenario).unwrap_err();
+        assert!(error.to_string().contains("--control-hosts"), "{error}");
     }
 }

@@ -235,6 +235,8 @@ pub struct Record {
     pub uplink_bytes: u64,
     /// How late the load generators' event loops ran.
     pub generator_lag_ms: Histogram,
+    /// The highest of those lags in each second.
+    pub generator_lag_timeline_ms: Vec<u64>,
     /// The largest measured offset between the machines' clocks.
     pub clock_error_us: u64,
     /// The product's own counts by role and reason. They are reported, and no check reads them.
@@ -261,6 +263,13 @@ impl Record {
         add_counts(totals, counters.iter().map(|(reason, count)| (reason.to_owned(), count)));
     }
 
+    /// Raises the generator's lag in `second` to at least `lag_ms`.
+    pub fn raise_lag(&mut self, second: usize, lag_ms: u64) {
+        let timeline = &mut self.generator_lag_timeline_ms;
+        timeline.resize(timeline.len().max(second + 1), 0);
+        timeline[second] = timeline[second].max(lag_ms);
+    }
+
     /// Adds everything in `other`.
     pub fn merge(&mut self, other: Self) {
         self.outcomes.merge(other.outcomes);
@@ -282,6 +291,9 @@ impl Record {
         self.paused_us += other.paused_us;
         self.uplink_bytes += other.uplink_bytes;
         self.generator_lag_ms.merge(&other.generator_lag_ms);
+        for (second, lag_ms) in other.generator_lag_timeline_ms.into_iter().enumerate() {
+            self.raise_lag(second, lag_ms);
+        }
         self.clock_error_us = self.clock_error_us.max(other.clock_error_us);
         for (role, counts) in other.counters {
             add_counts(self.counters.entry(role).or_default(), counts);

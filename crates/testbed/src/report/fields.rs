@@ -257,6 +257,8 @@ pub struct RelayReport {
 pub struct GeneratorReport {
     /// How late the event loops ran.
     pub lag_ms: Distribution,
+    /// The highest lag in each second.
+    pub lag_timeline_ms: Vec<u64>,
     /// CPU and memory.
     #[serde(flatten)]
     pub usage: UsageReport,

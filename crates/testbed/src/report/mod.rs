@@ -56,6 +56,7 @@ impl Report {
             distributor: usage::summarize_usage(scenario, record, ProcessRole::Distributor),
             generator: GeneratorReport {
                 lag_ms: Distribution::from(&record.generator_lag_ms),
+                lag_timeline_ms: record.generator_lag_timeline_ms.clone(),
                 usage: usage::summarize_usage(scenario, record, ProcessRole::Generator),
             },
             viewers,
