@@ -38,6 +38,7 @@ export class MicrophoneEncoder {
    */
   #pendingPackets = [];
   #encoder;
+  #handlePacket;
   #port;
 
   /**
@@ -46,13 +47,8 @@ export class MicrophoneEncoder {
    * @param {(timestampUs: number, packet: Uint8Array, nominalLength: number) => void} handlePacket
    */
   constructor(port, handlePacket) {
-    this.#encoder = new AudioEncoder({
-      output: (chunk) => {
-        const [timestampUs, nominalLength] = this.#pendingPackets.shift() ?? [chunk.timestamp, chunk.byteLength];
-        handlePacket(timestampUs, copyChunk(chunk), nominalLength);
-      },
-      error: reportError,
-    });
+    this.#handlePacket = handlePacket;
+    this.#encoder = this.#createEncoder();
     this.#port = port;
     port.onmessage = ({ data }) => this.#encodeSamples(data);
     port.postMessage(true);
@@ -71,8 +67,22 @@ export class MicrophoneEncoder {
     }
   }
 
+  #createEncoder() {
+    return new AudioEncoder({
+      output: (chunk) => {
+        const [timestampUs, nominalLength] = this.#pendingPackets.shift() ?? [chunk.timestamp, chunk.byteLength];
+        this.#handlePacket(timestampUs, copyChunk(chunk), nominalLength);
+      },
+      error: reportError,
+    });
+  }
+
   /** @param {Float32Array<ArrayBuffer>} data */
   #encodeSamples(data) {
+    // An encoder closes itself after an error, and when the browser reclaims it.
+    if (this.#encoder.state === "closed") {
+      [this.#encoder, this.#configuredBitrate, this.#pendingPackets] = [this.#createEncoder(), 0, []];
+    }
     const format = "f32-planar";
     const [timestamp, numberOfFrames] = [this.#timestampUs, data.length];
     const audio = new AudioData({

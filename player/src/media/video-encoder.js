@@ -4,6 +4,8 @@ import { copyChunk } from "./audio-encoder.js";
 
 /** Constrained Baseline at level 4, which allows 1080p. */
 const CODEC = "avc1.42e028";
+/** The level's limit of a picture, in blocks of 16 × 16 pixels. Chromium closes an encoder that is configured beyond it. */
+const MAX_MACROBLOCK_COUNT = 8192;
 const MIN_BITRATE = 40_000;
 const KEYFRAME_INTERVAL_MS = 10_000;
 /** A keyframe costs as much as many other pictures, so a request for the next waits this long. */
@@ -47,6 +49,35 @@ export const CALL_PROFILE = {
 };
 
 /**
+ * Returns `width` × `height` times `scale` in even lengths, or a slightly lower multiple if the level requires that.
+ * @param {number} width
+ * @param {number} height
+ * @param {number} scale
+ * @returns {{ width: number, height: number }}
+ */
+function scaleSize(width, height, scale) {
+  const scaleLength = (/** @type {number} */ length) => Math.max(16, 2 * Math.round((length * scale) / 2));
+  const size = { width: scaleLength(width), height: scaleLength(height) };
+  const macroblockCount = Math.ceil(size.width / 16) * Math.ceil(size.height / 16);
+  return macroblockCount > MAX_MACROBLOCK_COUNT ? scaleSize(width, height, scale * 0.998) : size;
+}
+
+/**
+ * Returns a new frame with the picture of `frame` as it is displayed. An encoder applies no rotation or flip to the
+ * pixels, and throws if they change.
+ * @param {VideoFrame & { rotation?: number, flip?: boolean }} frame
+ * @param {VideoFrameInit} timing
+ */
+function createOrientedFrame(frame, timing) {
+  if (!frame.rotation && !frame.flip) {
+    return new VideoFrame(frame, timing);
+  }
+  const canvas = new OffscreenCanvas(frame.displayWidth, frame.displayHeight);
+  canvas.getContext("2d", { alpha: false })?.drawImage(frame, 0, 0);
+  return new VideoFrame(canvas, timing);
+}
+
+/**
  * Returns the configuration for pictures of `width` × `height`.
  * @param {Content} content
  * @param {Profile} profile
@@ -61,8 +92,7 @@ function createVideoConfig(content, { ladders, maxKeyframeDurationS }, bitrate, 
   const excess = content === "camera" ? (keyframeBitsPerPixel * maxPixelCount) / (bitrate * maxKeyframeDurationS) : 1;
   const halvingCount = Math.min(Math.ceil(Math.log2(Math.max(excess, 1))), MAX_HALVING_COUNT);
   const scale = Math.min(1, Math.sqrt(maxPixelCount / 2 ** halvingCount / (width * height)));
-  const scaleLength = (/** @type {number} */ length) => Math.max(16, 2 * Math.round((length * scale) / 2));
-  const size = { width: scaleLength(width), height: scaleLength(height) };
+  const size = scaleSize(width, height, scale);
   return { codec: CODEC, ...size, bitrate, framerate, latencyMode: "realtime", avc: { format: "annexb" } };
 }
 
@@ -155,7 +185,7 @@ export class PictureEncoder {
     if (keyFrame) {
       [this.#lastKeyframeMs, this.#isKeyframeRequested] = [performance.now(), false];
     }
-    const stamped = new VideoFrame(frame, { timestamp: timestampUs, duration: this.pictureIntervalMs * 1000 });
+    const stamped = createOrientedFrame(frame, { timestamp: timestampUs, duration: this.pictureIntervalMs * 1000 });
     this.#encoder.encode(stamped, { keyFrame });
     stamped.close();
   }
