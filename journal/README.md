@@ -125,6 +125,7 @@ Language models wrote these reviews. None is an outside audit.
 | [review-cryptography-2](review-cryptography-2.md) | The cryptography, parsers and tests of version 2 |
 | [review-cryptography-3](review-cryptography-3.md) | Clock rates, batched signatures, call probes, the gateway's loop and the changed tests |
 | [review-assumptions](review-assumptions.md) | The code against the documentation of its dependencies |
+| [specification-review](specification-review.md) | The code against QUIC, WebTransport, WebSocket, WebCodecs, ACME and RFC 8452 |
 | [review-structure](review-structure.md) | Structure, and the number of tuning parameters |
 | [review-new-user](review-new-user.md) | The README and the quick start, as a new user |
 

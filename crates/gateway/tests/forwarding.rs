@@ -10,7 +10,7 @@ use futures_util::{SinkExt, StreamExt};
 use rustls::pki_types::CertificateDer;
 use rustls::{ClientConfig, RootCertStore};
 use tempfile::TempDir;
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream, UdpSocket};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
@@ -72,13 +72,16 @@ impl Fixture {
     }
 
     /// Connects from 127.0.0.`host`.
-    async fn connect_web_socket(&self, host: u8) -> Option<WebSocketStream<TlsStream<TcpStream>>> {
+    async fn connect_tls(&self, host: u8) -> Option<TlsStream<TcpStream>> {
         let socket = TcpSocket::new_v4().unwrap();
         socket.bind(([127, 0, 0, host], 0).into()).unwrap();
         let stream = socket.connect(self.gateway.local_address()).await.ok()?;
         let connector = TlsConnector::from(Arc::new(self.create_tls_config()));
-        let stream = connector.connect("127.0.0.1".try_into().unwrap(), stream).await.ok()?;
-        Some(tokio_tungstenite::client_async("wss://127.0.0.1/", stream).await.ok()?.0)
+        connector.connect("127.0.0.1".try_into().unwrap(), stream).await.ok()
+    }
+
+    async fn connect_web_socket(&self, host: u8) -> Option<WebSocketStream<TlsStream<TcpStream>>> {
+        Some(tokio_tungstenite::client_async("wss://127.0.0.1/", self.connect_tls(host).await?).await.ok()?.0)
     }
 
     async fn connect_web_transport(&self) -> Option<wtransport::Connection> {
@@ -130,7 +133,36 @@ async fn web_socket_carries_only_the_datagrams_of_the_node() {
 
     client.send(Message::binary(&b"\0\x09short"[..])).await.unwrap();
     fixture.wait_for_event("malformed_message").await;
-    assert!(!matches!(client.next().await, Some(Ok(_))));
+    assert_clean_close(client).await;
+}
+
+/// Asserts that a close frame (RFC 6455, section 5.5.1) and then TLS's `close_notify` are all that follows.
+async fn assert_clean_close(mut client: WebSocketStream<TlsStream<TcpStream>>) {
+    let message = client.next().await;
+    assert!(matches!(message, Some(Ok(Message::Close(_)))), "{message:?}");
+    assert_eq!(client.get_mut().read(&mut [0]).await.unwrap(), 0);
+}
+
+#[tokio::test]
+async fn web_socket_answers_a_close_frame_and_sends_one_when_the_gateway_stops() {
+    let fixture = Fixture::start(Limits::DEFAULT).await;
+    let mut client = fixture.connect_web_socket(1).await.unwrap();
+    client.close(None).await.unwrap();
+    assert_clean_close(client).await;
+    let client = fixture.connect_web_socket(1).await.unwrap();
+    drop(fixture);
+    assert_clean_close(client).await;
+}
+
+/// RFC 6455, sections 4.2.1 and 4.4.
+#[tokio::test]
+async fn request_that_opens_no_web_socket_gets_an_http_error() {
+    let fixture = Fixture::start(Limits::DEFAULT).await;
+    let mut client = fixture.connect_tls(1).await.unwrap();
+    client.write_all(b"GET / HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n").await.unwrap();
+    let mut response = String::new();
+    client.read_to_string(&mut response).await.unwrap();
+    assert!(response.starts_with("HTTP/1.1 426 ") && response.contains("Sec-WebSocket-Version: 13\r\n"), "{response}");
 }
 
 #[tokio::test]

@@ -29,6 +29,19 @@ fn client_connects_through_a_retry_while_unproven_handshakes_are_at_their_limit(
     assert!(network.table.get_counters().get("quic_retry_sent") > 0);
 }
 
+/// RFC 9000, section 17.2.5.1. The server sends a copy, which shortens handshakes under loss.
+#[test]
+#[should_panic(expected = "the number of retries")]
+fn one_datagram_gets_one_retry() {
+    let (mut network, source) = (Network::new(0, 0), ([203, 0, 113, 2], 1).into());
+    fill_unproven_handshakes(&mut network);
+    inject_hello(&mut network, source);
+    network.run_step();
+    assert_eq!(network.table.get_counters().get("quic_retry_sent"), 1);
+    let retry_count = network.downlink_log.iter().filter(|(destination, _)| *destination == source).count();
+    assert_eq!(retry_count, 1, "the number of retries");
+}
+
 #[test]
 fn handshakes_keep_to_their_rate_and_an_address_with_few_sessions_goes_first() {
     let mut network = Network::new(0, 0);

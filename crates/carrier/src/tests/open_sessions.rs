@@ -90,6 +90,23 @@ fn handoff_continues_any_key_generation_and_packet_number() {
     }
 }
 
+/// RFC 9001, section 6.1. A client that misses a whole generation cannot decrypt any later one.
+#[test]
+fn key_from_before_the_handoff_is_not_updated_until_the_client_has_acknowledged_it() {
+    let mut network = Network::<QuinnClient>::new(0, 0);
+    network.connect_client();
+    network.run_for(2 * ROUND_TRIP);
+    network.client.connection.force_key_update();
+    network.client.send_datagram(network.now, b"hello", &mut network.outbox);
+    network.run_step();
+    network.loss_percent = 100;
+    network.run_for(ROUND_TRIP);
+    network.send_batches(30);
+    network.loss_percent = 0;
+    network.send_batches(20);
+    assert_delivery(&mut network, 3);
+}
+
 #[test]
 fn handoff_repeats_the_response_that_an_early_client_has_lost() {
     let mut network = Network::<QuinnClient>::new(0, 0);

@@ -83,6 +83,21 @@ fn busy_server_reads_every_packet_of_a_handshake() {
     assert!(network.read_count < network.uplink_packet_count - network.uplink.len());
 }
 
+/// RFC 9000, section 13.2.1, with the default `max_ack_delay`. The acknowledgement waits for the next batch instead.
+#[test]
+#[should_panic(expected = "no acknowledgement within 25 ms")]
+fn busy_server_acknowledges_a_short_packet_within_the_announced_delay() {
+    let mut network = Network::<Client>::establish(0);
+    add_sessions(&mut network);
+    network.send_to_client(b"media", 5);
+    network.run_for(2 * ONE_WAY_DELAY);
+    network.downlink_log.clear();
+    network.client.send_datagram(network.now, &[7; 100], &mut network.outbox);
+    network.run_for(ONE_WAY_DELAY + Duration::from_millis(26));
+    assert_eq!(network.server_datagrams.last().map(Vec::len), Some(100));
+    assert!(network.get_sent_length(network.client_address) > 0, "no acknowledgement within 25 ms");
+}
+
 #[test]
 fn busy_server_acknowledges_a_sender_in_time() {
     for length in [100, 1150] {

@@ -170,6 +170,15 @@ impl<S: Read + Write> Session<S> {
     }
 }
 
+/// Sends a close frame, or answers the client's. Without one, a browser takes the end for a failure.
+impl<S: Read + Write> Drop for Session<S> {
+    fn drop(&mut self) {
+        if let Phase::Open(web_socket) = &mut self.phase {
+            let _ = web_socket.close(None);
+        }
+    }
+}
+
 /// Returns `None` if the stream would block.
 fn convert_result<T>(result: tungstenite::Result<T>) -> Result<Option<T>, SessionClosed> {
     match result {

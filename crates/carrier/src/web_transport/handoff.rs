@@ -56,6 +56,7 @@ struct State {
     /// The newest generation that has protected a packet, and the least number of the client's packets in it.
     generation: usize,
     first_received_number: Option<u64>,
+    first_sent_number: u64,
     next_number: u64,
     window: ReceiveWindow,
     peer_ids: PeerIds,
@@ -65,6 +66,7 @@ impl State {
     fn record_generation(&mut self, generation: usize) {
         if generation > self.generation {
             (self.generation, self.first_received_number) = (generation, None);
+            self.first_sent_number = self.next_number;
         }
     }
 }
@@ -91,6 +93,7 @@ impl Recorder {
             remote_secret: remote_secret?,
             generation: state.generation,
             first_received_number: state.first_received_number,
+            first_sent_number: state.first_sent_number,
             next_number: state.next_number,
         };
         let mut parameters = Vec::new();
@@ -148,6 +151,7 @@ impl crypto::ServerConfig for RecordingConfig {
             generation_count: 0,
             generation: 0,
             first_received_number: None,
+            first_sent_number: 0,
             next_number: 0,
             window: ReceiveWindow::default(),
             peer_ids: PeerIds::default(),

@@ -26,6 +26,8 @@ pub struct KeyHandoff {
     pub generation: usize,
     /// The least number of the client's packets in that generation.
     pub first_received_number: Option<u64>,
+    /// The least number of the server's packets in that generation.
+    pub first_sent_number: u64,
     /// The number of the server's next packet.
     pub next_number: u64,
 }
@@ -62,8 +64,14 @@ pub struct Protection {
 
 impl Protection {
     pub fn new(handoff: KeyHandoff) -> Self {
-        let KeyHandoff { mut local_secret, mut remote_secret, generation, first_received_number, next_number } =
-            handoff;
+        let KeyHandoff {
+            mut local_secret,
+            mut remote_secret,
+            generation,
+            first_received_number,
+            first_sent_number,
+            next_number,
+        } = handoff;
         let mut protection = Self {
             local_header_key: local_secret.derive_header_key(),
             remote_header_key: remote_secret.derive_header_key(),
@@ -78,7 +86,7 @@ impl Protection {
             key_phase: false,
             first_received_number,
             next_number,
-            first_sent_number: 0,
+            first_sent_number,
             update_number: next_number + FIRST_UPDATE_PACKET_COUNT,
             largest_acknowledged: 0,
             forgery_count: 0,
