@@ -48,8 +48,9 @@ Each change has up to two requests for a link beside it, and a quarter are repea
 | 40 s, before those fixes | 147 ms | 940 ms |
 | 50 s on three CPUs, optimization level 1 | 283 ms | 1,269 ms |
 | 300 s on three CPUs, release build without LTO | 208 ms | 942 ms |
+| 300 s on ten idle CPUs, release build, three seeds | 62, 64 and 64 ms | 328, 331 and 332 ms |
 
-The target is a p99 of 500 ms, and an idle machine has not been measured. In the long run, none of 32,447 void links was valid by the roster's registers, and all 36,100 others were; real viewers confirmed five of each.
+The target is a p99 of 500 ms, so it is met unless the CPUs are short. The last row's runs took about four cores each, the driver included, and shared one disk. In the run on three CPUs, none of 32,447 void links was valid by the roster's registers, and all 36,100 others were; real viewers confirmed five of each.
 
 The guess that sequential fsyncs bound the delay was wrong there: one took 0.4 ms, and the CPUs were 96% busy. The profile is flat, with 46% in the roster nodes. A request makes many small roster operations in sequence,
-each with its own datagrams, and each write with its own signature. The coordinator merges only consecutive requests that wait, so merging all of one kind and table is the next thing to try.
+each with its own datagrams, and each write with its own signature. The coordinator merges only consecutive requests that wait, so merging all of one kind and table is the next thing to try on small hosts.
