@@ -2,6 +2,8 @@
 
 use std::io::Write;
 
+use blindrelay_net::process::Signal;
+
 use crate::support::Cluster;
 
 #[test]
@@ -75,4 +77,17 @@ fn end_of_the_input_waits_for_queued_lines_and_a_long_line_is_a_failure() {
     caller.wait_for_stderr("1 line of --text-input did not arrive");
     listener.wait_for_state("ended");
     assert_eq!(listener.get_events("text").len(), 100);
+}
+
+#[test]
+fn source_that_dies_before_the_acknowledgement_of_its_text_does_not_fail_the_listener() {
+    let cluster = Cluster::start(1, 1);
+    nix::unistd::mkfifo(&cluster.get_path("lines"), nix::sys::stat::Mode::S_IRWXU).unwrap();
+    let (mut listener, mut caller) = cluster.start_call("--video-kbps 0", "--video-kbps 0 --text-input lines");
+    caller.wait_for_state("connected");
+    // A stream of texts leaves an acknowledgement without its receipt at any time.
+    cluster.write_file("lines", "text\n".repeat(5000));
+    listener.wait_for_stderr("\"text\":\"text\"");
+    caller.send_signal(Signal::Kill);
+    listener.terminate();
 }

@@ -9,9 +9,6 @@ use super::ItemId;
 
 /// The codec parameters that tell a chat's frames from an application's data.
 const CODEC_PARAMETERS: &[u8] = b"blindrelay-chat";
-/// Transfers take turns, so a file delays no text.
-const TEXT_TRANSFER: TransferId = TransferId(u32::MAX);
-const FILE_TRANSFER: TransferId = TransferId(u32::MAX - 1);
 /// It leaves room for a suffix within the 255 bytes of a file system.
 const MAX_NAME_LENGTH: usize = 200;
 
@@ -63,7 +60,8 @@ impl Message {
         let payload = codec::encode(self).into();
         let mut frame = OutgoingFrame::from(Frame { track: Track::Data, is_keyframe: false, payload });
         frame.description.codec_parameters = Bytes::from_static(CODEC_PARAMETERS);
-        (if self.body.is_file_data() { FILE_TRANSFER } else { TEXT_TRANSFER }, frame)
+        // Transfers take turns, so a file delays no text.
+        (if self.body.is_file_data() { TransferId::CHAT_FILE } else { TransferId::CHAT_TEXT }, frame)
     }
 
     pub fn decode(received: &ReceivedFrame) -> Option<Self> {

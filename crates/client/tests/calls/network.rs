@@ -5,6 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use blindrelay_client::node::{CallEvent, CallNode, PublisherNode};
+use blindrelay_client::store::InviteEntry;
 use blindrelay_client::store::{OrganizationKey, create_invite};
 use blindrelay_client::{OutgoingFrame, PublisherConfig, SealError, TransferId};
 use blindrelay_net::{Direction, Impaired, LinkProfile};
@@ -187,6 +188,7 @@ pub struct Network {
     relay_identities: Vec<Identity>,
     organization: OrganizationKey,
     invite: Invite,
+    entry: InviteEntry,
     reporter: (Signer, Trust),
     entropy: Entropy,
     in_flight: Vec<Datagram>,
@@ -226,7 +228,7 @@ impl Network {
         let ranking = trust.manifest().unwrap().rank_relays(&line).iter().map(|relay| relay.contact.address).collect();
         let reporter = (signer.clone(), trust.clone());
         let mut listener = CallNode::new_listener(signer, trust, now, entropy.fork());
-        listener.set_invites(vec![(entry.id, entry.psk, entry.expiry)]);
+        listener.set_invites(vec![(entry.id, entry.psk.clone(), entry.expiry)]);
         let mut network = Self {
             now,
             relays,
@@ -238,6 +240,7 @@ impl Network {
             organization,
             reporter,
             invite,
+            entry,
             entropy,
             in_flight: vec![],
         };
@@ -270,6 +273,18 @@ impl Network {
         let (signer, trust) = self.reporter.clone();
         let node = CallNode::new_listener(signer, trust, self.now, self.entropy.fork());
         self.add_party(node, LinkProfile::default())
+    }
+
+    /// Suspends the listener, and returns the index of a new one with the same invite.
+    pub fn replace_listener(&mut self) -> usize {
+        self.parties[LISTENER].is_suspended = true;
+        let index = self.add_listener();
+        self.parties[index].node.node_mut().set_invites(vec![(
+            self.entry.id,
+            self.entry.psk.clone(),
+            self.entry.expiry,
+        )]);
+        index
     }
 
     /// Starts a publisher, which links to relays but finds no roster.

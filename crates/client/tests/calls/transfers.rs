@@ -1,5 +1,6 @@
 //! Reliable frames arrive once and in order, or their sender learns that they may not have.
 
+use blindrelay_client::node::chat::Chat;
 use blindrelay_client::node::driver::accepts_input;
 use blindrelay_client::{
     Bytes, CallEvent, Frame, LinkProfile, OutgoingFrame, ReceivedFrame, Track, TransferId, TransferProgress,
@@ -255,4 +256,46 @@ fn transfer_beside_audio_does_not_take_jitter_for_a_queue() {
 #[should_panic(expected = "the transfer gets only")]
 fn transfer_beside_audio_keeps_its_rate_under_heavy_jitter() {
     check_transfer_under_jitter(150.0);
+}
+
+fn count_missing_frames(network: &Network, receiver: usize) -> u64 {
+    let get_count = |event: &CallEvent| if let CallEvent::Gap { frame_count } = event { *frame_count } else { 0 };
+    network.events[receiver].iter().map(get_count).sum()
+}
+
+#[test]
+fn new_listener_reports_no_frame_of_the_earlier_call_as_missing() {
+    for (has_pending_frames, later_count) in [(false, 0), (false, 3), (true, 0), (true, 3)] {
+        let mut network = connect_caller(LinkProfile::default(), 0);
+        send_file(&mut network, 1000, 100);
+        network.wait_for_receipts(CALLER, 5000);
+        let listener = network.replace_listener();
+        assert!(!has_pending_frames || network.offer_frame(CALLER, create_frame(0, 5)));
+        network.run_for(20_000);
+        assert!(network.events[CALLER].iter().any(|event| matches!(event, CallEvent::Redialed { .. })));
+        assert!((0..later_count).all(|index| network.offer_frame(CALLER, create_frame(index, 5))));
+        network.wait_for_receipts(CALLER, 5000);
+        network.parties[CALLER].node.node_mut().stop(network.now);
+        network.run_for(3000);
+        let received_count = list_received_frames(&network, listener, TransferId::DEFAULT).len();
+        assert_eq!((received_count, count_missing_frames(&network, listener)), (later_count, 0));
+    }
+}
+
+#[test]
+fn chat_frame_without_a_receipt_is_not_reported_as_undelivered() {
+    for data_count in [0, 2] {
+        let mut network = connect_caller(LinkProfile::default(), 0);
+        network.parties[CALLER].is_suspended = true;
+        let mut chat = Chat::default();
+        chat.send_text("text".to_owned()).unwrap();
+        let (transfer, frame) = chat.peek_frame().unwrap();
+        network.parties[LISTENER].node.node_mut().send_reliable_frame(network.now, transfer, frame).unwrap();
+        assert!((0..data_count).all(|index| network.offer_frame(LISTENER, create_frame(index as usize, 5))));
+        network.parties[LISTENER].node.node_mut().stop(network.now);
+        network.run_for(3000);
+        let get_count =
+            |event: &CallEvent| if let CallEvent::Unconfirmed { frame_count } = event { *frame_count } else { 0 };
+        assert_eq!(network.events[LISTENER].iter().map(get_count).sum::<u64>(), data_count);
+    }
 }

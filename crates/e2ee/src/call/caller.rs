@@ -195,7 +195,7 @@ impl Caller {
             self.refused_since = None;
             session.answer = answer;
             if self.current_call.replace(self.pending_call).is_some_and(|call| call != self.pending_call) {
-                slot.transfers.handle_redial(context);
+                slot.transfers.handle_redial(now, context);
                 self.redial_count += 1;
                 context.output.push_event(CallEvent::Redialed { call: CallId(self.redial_count) });
             }

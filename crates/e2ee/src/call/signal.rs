@@ -132,6 +132,8 @@ impl TransferReceipt {
 pub struct TransferStatus {
     /// How many reliable frames it has accepted from its application.
     pub accepted_count: u64,
+    /// How many of those belong to a caller's earlier calls.
+    pub call_start_count: u64,
     /// It accepts no lower counter in this session, so a segment that was sealed under one and is not in `receipt` is lost.
     pub next_counter: u64,
     pub receipt: TransferReceipt,

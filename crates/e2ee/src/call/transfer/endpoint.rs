@@ -48,7 +48,11 @@ impl TransferEndpoint {
     }
 
     /// Keeps the pending frames out of a caller's new call. A stream's `Resumption` does that after a last receipt.
-    pub fn handle_redial(&mut self, context: &mut Context) {
+    pub fn handle_redial(&mut self, now: Instant, context: &mut Context) {
+        self.sender.call_start_count = self.sender.accepted_count;
+        if self.sender.accepted_count > 0 {
+            self.receiver.schedule_receipt(now);
+        }
         if !self.sender.has_stream() {
             self.sender.abandon_frames();
             self.report_undelivered_frames(context);
@@ -76,6 +80,7 @@ impl TransferEndpoint {
     fn create_status(&self, now: Instant, next_counter: u64) -> TransferStatus {
         TransferStatus {
             accepted_count: self.sender.accepted_count,
+            call_start_count: self.sender.call_start_count,
             next_counter,
             receipt: self.receiver.create_receipt(now),
         }
@@ -107,6 +112,7 @@ impl TransferEndpoint {
             session.record_rollback(now);
         }
         self.receiver.peer_accepted_count = status.accepted_count;
+        self.receiver.skip_earlier_calls(status.call_start_count);
         if let Some(is_same_call) = is_same_call {
             self.sender.resume_stream(now, session, &status.receipt, is_same_call);
         } else if !self.sender.apply_receipt(now, &status.receipt, status.next_counter)

@@ -23,6 +23,15 @@ impl TransferId {
     /// The transfer of a call's data track. Its frames and the live ones keep the sender's order among each other, so a
     /// live frame waits for the earlier ones, and is dropped if that makes it stale. Other transfers delay no live frame.
     pub const DEFAULT: Self = Self(0);
+    /// The transfer of a chat's texts and control messages.
+    pub const CHAT_TEXT: Self = Self(u32::MAX);
+    /// The transfer of a chat's files.
+    pub const CHAT_FILE: Self = Self(u32::MAX - 1);
+
+    /// A chat confirms each text and file itself, and its last confirmation never has a certain receipt.
+    pub(super) fn is_chat(self) -> bool {
+        matches!(self, Self::CHAT_TEXT | Self::CHAT_FILE)
+    }
 }
 
 /// The next bytes of a transfer's current record.
@@ -44,6 +53,8 @@ pub struct StreamHeader {
     pub id: u32,
     /// How many reliable frames preceded the stream.
     pub earlier_frame_count: u64,
+    /// How many of those belong to a caller's earlier calls.
+    pub call_start_count: u64,
 }
 
 /// The payload of a sealed data frame. One without chunks is a probe, which only causes a receipt.

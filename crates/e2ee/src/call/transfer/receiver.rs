@@ -56,6 +56,8 @@ pub struct TransferReceiver {
     /// How many frames the peer has accepted, as far as it is known, and how many of them were output or reported missing.
     pub peer_accepted_count: u64,
     settled_count: u64,
+    /// Whether an earlier call of this peer has ended here, so that `settled_count` covers it.
+    has_earlier_call: bool,
     /// That of the newest frame of the default transfer that was output in this session.
     pub reliable_count: u64,
     stream_id: Option<u32>,
@@ -128,13 +130,22 @@ impl TransferReceiver {
     /// Drops the incomplete frames of a call that has ended, and returns how many of the peer's frames are missing.
     pub fn end_call(&mut self) -> u64 {
         self.buffers = Buffers::default();
+        self.has_earlier_call = true;
         let missing_count = self.peer_accepted_count.saturating_sub(self.settled_count);
         self.settled_count += missing_count;
         missing_count
     }
 
+    /// Settles the peer's first `call_start_count` frames if they were sent in calls that this party has no record of.
+    pub fn skip_earlier_calls(&mut self, call_start_count: u64) {
+        if !self.has_earlier_call {
+            self.settled_count = self.settled_count.max(call_start_count);
+        }
+    }
+
     pub fn forget_peer(&mut self) {
         self.start_stream(None, 0);
+        self.has_earlier_call = false;
         (self.receipt_time, self.last_arrival) = (None, None);
     }
 
@@ -160,6 +171,7 @@ impl TransferReceiver {
         self.schedule_receipt(now);
         // Sealed frames are accepted in sender order, so another stream is a newer one.
         if self.stream_id != Some(segment.stream.id) {
+            self.skip_earlier_calls(segment.stream.call_start_count);
             if let frame_count @ 1.. = segment.stream.earlier_frame_count.saturating_sub(self.settled_count) {
                 output.push_event(CallEvent::SessionGap { frame_count });
             }

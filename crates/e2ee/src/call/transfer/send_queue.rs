@@ -57,9 +57,13 @@ impl SendQueue {
         self.0[index].records.push_back(Record { frame_index, length: record.len(), remainder: record });
     }
 
-    /// Removes about `max_length` bytes of the transfer whose turn it is, and adds the lengths of the records that end in
-    /// them to `record_lengths`.
-    pub fn take_chunks(&mut self, mut max_length: usize, record_lengths: &mut VecDeque<usize>) -> Vec<Chunk> {
+    /// Removes about `max_length` bytes of the transfer whose turn it is, and adds the transfer and the length of each
+    /// record that ends in them to `ended_records`.
+    pub fn take_chunks(
+        &mut self,
+        mut max_length: usize,
+        ended_records: &mut VecDeque<(TransferId, usize)>,
+    ) -> Vec<Chunk> {
         let mut chunks = Vec::new();
         let Some(mut transfer) = self.0.pop_front() else { return chunks };
         while let Some(record) = transfer.records.front_mut().filter(|_| max_length > 0) {
@@ -68,12 +72,18 @@ impl SendQueue {
             transfer.queued_length -= bytes.len();
             let ended_record = transfer.records.pop_front_if(|record| record.remainder.is_empty());
             chunks.push(Chunk { transfer: transfer.id, ends_record: ended_record.is_some(), bytes });
-            record_lengths.extend(ended_record.map(|record| record.length));
+            ended_records.extend(ended_record.map(|record| (transfer.id, record.length)));
         }
         if !transfer.records.is_empty() {
             self.0.push_back(transfer);
         }
         chunks
+    }
+
+    /// Returns how many records before `frame_index` belong to a chat.
+    pub fn count_chat_records(&self, frame_index: u64) -> usize {
+        let records = self.0.iter().filter(|transfer| transfer.id.is_chat()).flat_map(|transfer| &transfer.records);
+        records.filter(|record| record.frame_index < frame_index).count()
     }
 
     /// Drops the records before `frame_index`, and returns the bytes of the others, which must be whole.

@@ -32,7 +32,8 @@ const MAX_RUN_INTERVAL: Duration = Duration::from_secs(1);
 pub struct TransferProgress {
     /// The frames that the other party's application has read.
     pub confirmed_count: u64,
-    /// The frames that were given up, because their call ended. Some of them may have been read.
+    /// The frames that were given up, because their call ended. Some of them may have been read. Those of a chat are
+    /// left out, because it reports each text and file itself.
     pub undelivered_count: u64,
     /// All other accepted frames.
     pub pending_count: u64,
@@ -77,19 +78,19 @@ struct Stream {
     unsent_indexes: BTreeSet<u64>,
     flight: VecDeque<Transmission>,
     flight_length: usize,
-    /// The lengths of the records that have ended in a segment, after the `read_count` confirmed ones.
-    record_lengths: VecDeque<usize>,
+    /// The transfers and the lengths of the records that have ended in a segment, after the `read_count` confirmed ones.
+    records: VecDeque<(TransferId, usize)>,
     read_count: u64,
     last_seal: Instant,
 }
 
 impl Stream {
-    fn new(now: Instant, session: &Session, earlier_frame_count: u64) -> Self {
+    fn new(now: Instant, session: &Session, earlier_frame_count: u64, call_start_count: u64) -> Self {
         let incarnation = session.get_incarnation();
         // Unlike a random number, the time differs between a restored memory snapshot and its original.
         let id = incarnation.wrapping_add(session.sealer.get_timestamp_ms(now) + earlier_frame_count) as u32;
         Self {
-            header: StreamHeader { id, earlier_frame_count },
+            header: StreamHeader { id, earlier_frame_count, call_start_count },
             incarnation,
             segments: VecDeque::new(),
             checksum: Checksum::default(),
@@ -98,7 +99,7 @@ impl Stream {
             unsent_indexes: BTreeSet::new(),
             flight: VecDeque::new(),
             flight_length: 0,
-            record_lengths: VecDeque::new(),
+            records: VecDeque::new(),
             read_count: 0,
             last_seal: now,
         }
@@ -111,7 +112,7 @@ impl Stream {
     /// Makes the next segment of about `max_length` bytes of `queue`, and marks it as unsent.
     fn append_segment(&mut self, queue: &mut SendQueue, max_length: usize) {
         let (index, earlier_checksum) = (self.get_end_index(), queue.continues_record().then_some(self.checksum));
-        let chunks = queue.take_chunks(max_length, &mut self.record_lengths);
+        let chunks = queue.take_chunks(max_length, &mut self.records);
         if chunks.iter().any(|chunk| chunk.transfer == TransferId::DEFAULT) {
             self.default_end_index = index + 1;
         }
@@ -131,7 +132,7 @@ impl Stream {
         (self.first_index..=self.get_end_index()).contains(&receipt.next_index)
             && receipt.checksum == self.get_segment(receipt.next_index).map_or(self.checksum, |(_, checksum)| *checksum)
             && receipt.later_ranges.iter().all(|range| range.end <= self.get_end_index())
-            && (self.read_count..=self.read_count + self.record_lengths.len() as u64).contains(&receipt.read_count)
+            && (self.read_count..=self.read_count + self.records.len() as u64).contains(&receipt.read_count)
     }
 }
 
@@ -148,7 +149,8 @@ pub struct TransferSender {
     queue: SendQueue,
     /// It starts with its first segment.
     stream: Option<Stream>,
-    /// `accepted_count` at the start of the current session.
+    /// `accepted_count` at a caller's latest redial, and at the start of the current session.
+    pub call_start_count: u64,
     session_start_count: u64,
     /// How long frames have been pending without a receipt, as of `last_run`.
     unanswered_duration: Duration,
@@ -268,7 +270,7 @@ impl TransferSender {
         stream.segments.drain(..(receipt.next_index - stream.first_index) as usize);
         let read_count = receipt.read_count - stream.read_count;
         (stream.first_index, stream.read_count) = (receipt.next_index, receipt.read_count);
-        self.pending_length -= stream.record_lengths.drain(..read_count as usize).sum::<usize>();
+        self.pending_length -= stream.records.drain(..read_count as usize).map(|(_, length)| length).sum::<usize>();
         self.progress.pending_count -= read_count;
         self.progress.confirmed_count += read_count;
         true
@@ -281,10 +283,12 @@ impl TransferSender {
 
     /// Gives up the stream, and the pending frames before `frame_index`. No later one may be part of a segment.
     fn abandon_before(&mut self, frame_index: u64) {
-        self.stream = None;
+        let sent_records = self.stream.take().map(|stream| stream.records).unwrap_or_default();
+        let chat_count = sent_records.iter().filter(|(transfer, _)| transfer.is_chat()).count()
+            + self.queue.count_chat_records(frame_index);
         self.pending_length = self.queue.discard_before(frame_index);
         let kept_count = self.accepted_count - frame_index;
-        self.progress.undelivered_count += self.progress.pending_count - kept_count;
+        self.progress.undelivered_count += self.progress.pending_count - kept_count - chat_count as u64;
         self.progress.pending_count = kept_count;
     }
 
@@ -301,7 +305,8 @@ impl TransferSender {
         }
         let is_paced = self.window.has_live_media(now) && !is_blocking;
         let earlier_frame_count = self.accepted_count - self.progress.pending_count;
-        let stream = self.stream.get_or_insert_with(|| Stream::new(now, session, earlier_frame_count));
+        let stream =
+            self.stream.get_or_insert_with(|| Stream::new(now, session, earlier_frame_count, self.call_start_count));
         let is_idle = stream.unsent_indexes.is_empty() && self.queue.is_empty();
         let max_length = if is_idle { None } else { self.window.request_segment(now, stream.flight_length, is_paced) };
         if let Some(max_length) = max_length.filter(|_| stream.unsent_indexes.is_empty()) {
