@@ -2,10 +2,21 @@
 
 **Test data.** The first fix made `publish` without `--input` a standby until it went live. A standby is meant to replace a publisher that is paused or has no relay,
 so test data still did, and `--video-kbps` bypassed the rule. Now each probe says whether its publisher sends test data, and the roster reports whether it hears
-one that does not. Test data replaces test data at once, as in 0.3.0. A publisher that the roster does not hear cannot be told from one that has ended, so that case has no fix.
+one that does not. Test data replaces test data at once, as in 0.3.0.
+That still replaced a publisher that was cut off for 1 s, and the wrong guess was that silence cannot be told from an end. A publisher of media now states its end, and a node that has
+heard it reports media until then. After a crash, test data therefore needs `--input synthetic`. A longer timeout was rejected, because it only moves the fault.
+Nodes forget this when they restart. Storing the end was not built: it needs a signed write at every stop, and a third stored entry for each channel.
 
 **An undeclared pipe.** A signal must end a live encoder's broadcast with exit code 0, and a pipe does not show whether it carries a file. Refusing undeclared pipes
-would break every documented `ffmpeg | blindrelay publish`, and judging by the backlog is the kind of guess that was deleted. So `cat FILE |` needs `--input-mode file`.
+would break every documented `ffmpeg | blindrelay publish`, and judging by the backlog is the kind of guess that was deleted. So `cat FILE |` first needed `--input-mode file`, and was
+truncated with exit code 0 without it. The first premise was wrong: a signal may fail a pipeline that still broadcasts as before. An undeclared pipe now gives exit code 3 after
+a signal, and `--input-mode live` restores 0. Waiting for the pipe's end would prove nothing, since Ctrl-C ends `cat` too. `--duration` asks for the truncation, and still gives 0.
+
+**Counts after a redial.** A caller's count of reliable frames continues in the new call, so a new listener reported all earlier ones as missing. Resetting it at the redial was rejected:
+a listener that has only timed the call out then no longer learns how many frames it has lost, which `totals.rs` requires. Segments and statuses now state the count at the redial, for one
+more byte each, and only a listener without a record of that caller skips it.
+
+**A chat's last confirmation** never has a certain receipt, and its loss failed the listener. The chat confirms each text and file itself, so its frames no longer count as undelivered.
 
 **A stalled reader** gets frames that were fresh when they arrived. Expiring them in the output queue was rejected: it would lose parts of a recording for a slow disk,
 and the pipe's own buffer is just as old.

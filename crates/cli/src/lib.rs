@@ -79,7 +79,7 @@ enum Command {
 Examples:
   blindrelay publish
   blindrelay publish --input udp://127.0.0.1:5000
-  encoder | blindrelay publish --input -"))]
+  encoder | blindrelay publish --input - --input-mode live"))]
     Publish(media::publish::PublishOptions),
     /// Watch a channel with a ticket
     #[command(after_help = format!("{MEDIA_HELP}

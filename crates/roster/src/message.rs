@@ -284,7 +284,7 @@ pub struct ProbeReply {
     pub incarnation: Option<Incarnation>,
     /// Whether the channel is unused, or the node has heard a ready standby and no ready publisher for 1 s.
     pub is_vacant: bool,
-    /// Whether a registered publisher of other than test data may be running, even if it cannot serve viewers.
+    /// Whether a registered publisher of other than test data may be running, even if the node does not hear it.
     pub has_media: bool,
     /// Whether the sender is registered, and a higher incarnation has reported the same.
     pub is_superseded: bool,
@@ -512,6 +512,8 @@ pub enum Request {
     Restore { nonce: u64, receipts: Vec<Receipt> },
     /// A key distributor's probe. Only `nonce`, `manifest` and `page` of the reply are set.
     Observe { channel: StreamId, nonce: u64, feed: FeedRequest },
+    /// The publisher of `incarnation` has ended, so test data may replace it. It has no reply.
+    End { incarnation: IncarnationRank },
 }
 
 /// A message from a node.

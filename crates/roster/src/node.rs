@@ -387,6 +387,10 @@ impl RosterNode {
                 self.create_probe_reply(now.instant, channel, nonce, Some(&feed), is_datagram).map(Reply::Probe)
             }
             _ if is_datagram => return Err(DropReason::UnauthorizedRequest),
+            (Request::End { incarnation }, Some(Role::Publisher(channel))) => {
+                self.presence.record_end(&channel, incarnation);
+                return Ok(());
+            }
             (Request::Restore { nonce, receipts }, Some(Role::Publisher(channel))) => {
                 self.restore_receipts(channel, &receipts)?;
                 self.replica

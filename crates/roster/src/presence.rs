@@ -28,6 +28,8 @@ struct ChannelPresence {
     heartbeat: Option<(Instant, Heartbeat)>,
     /// Whether the registered publisher has said that it sends test data.
     is_test_data: bool,
+    /// The highest incarnation that has stated its end. Any other may only be cut off, however long it is silent.
+    ended: Option<IncarnationRank>,
     /// The registered publisher counts as running until this time, ready or not.
     running_expiry: Instant,
     /// The arrival of the latest probe of a publisher that has not registered.
@@ -45,6 +47,12 @@ struct ChannelPresence {
 }
 
 impl ChannelPresence {
+    /// Returns whether the node has heard the registered publisher, and not its end.
+    fn has_unended_publisher(&self) -> bool {
+        self.ended < self.registered
+            && self.heartbeat.is_some_and(|(_, heartbeat)| Some(heartbeat.incarnation) == self.registered)
+    }
+
     fn count_silence(&mut self, now: Instant) {
         match self.ready_time.replace(now).map(|time| now - time) {
             Some(gap) if gap <= MAX_PROBE_GAP => self.silence += gap,
@@ -94,6 +102,15 @@ impl Presence {
             presence.registered = Some(incarnation.into());
             // The publisher goes live before its first heartbeat as a registered one.
             (presence.is_test_data, presence.running_expiry) = (false, now + VACANCY_TIMEOUT);
+        }
+    }
+
+    /// Records that the publisher of `incarnation` has ended, if that is the registered one.
+    pub fn record_end(&mut self, channel: &StreamId, incarnation: IncarnationRank) {
+        if let Some(presence) =
+            self.channels.get_mut(channel).filter(|presence| presence.registered == Some(incarnation))
+        {
+            presence.ended = Some(incarnation);
         }
     }
 
@@ -147,7 +164,8 @@ impl Presence {
             .any(|(other, time)| Some(*other) != rank && now < *time + PENDING_WRITE_TIMEOUT);
         let is_vacant =
             is_unused || (is_silent && !is_contested && (has_reservation || now >= presence.reservation_expiry));
-        let has_media = !is_unused && !presence.is_test_data && (now < presence.running_expiry || !is_silent);
+        let may_be_running = presence.has_unended_publisher() || now < presence.running_expiry || !is_silent;
+        let has_media = !is_unused && !presence.is_test_data && may_be_running;
         Occupancy { is_vacant, has_media, is_superseded: false }
     }
 

@@ -142,7 +142,7 @@ impl RosterWatcher {
         self.registration.get_highest_incarnation().filter(|_| self.has_majority(now))
     }
 
-    /// States whether the publisher sends test data, which never replaces a publisher of media that a majority hears.
+    /// States whether the publisher sends test data, which never replaces a publisher of media that has not ended.
     pub fn set_test_data(&mut self, is_test_data: bool) {
         self.registration.is_test_data = is_test_data;
     }
@@ -337,6 +337,14 @@ impl RosterWatcher {
             self.links.send_request(endpoint, slot, &self.create_probe(now.instant, Some(feed)));
         }
         self.close_if_ended(endpoint);
+    }
+
+    /// Tells the nodes that the publisher has ended, and then does as [`close`](Self::close).
+    pub fn close_after_end(&mut self, endpoint: &mut Endpoint) {
+        if let Some(incarnation) = self.registration.get_incarnation().filter(|_| !self.registration.is_test_data) {
+            self.links.broadcast_request(endpoint, &Request::End { incarnation: incarnation.into() });
+        }
+        self.close(endpoint);
     }
 
     /// Closes the watcher's links and stops probing.

@@ -219,7 +219,7 @@ fn print_commands(context: &Context, directory: &Path, node_counts: &str, links:
         text += &format!("\n{title}:\n  {first}\n  {second}\n");
         commands.extend([first, second]);
     }
-    let encoder_command = format!("{ENCODER_COMMAND} | {prefix} publish --input -");
+    let encoder_command = format!("{ENCODER_COMMAND} | {prefix} publish --input - --input-mode live");
     text += &match &links.player {
         Some(link) => {
             format!("\nTo watch real video in a browser, publish with:\n\n{encoder_command}\n\nand open:\n\n{link}\n")

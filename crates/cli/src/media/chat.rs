@@ -23,6 +23,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 const LINE_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Args)]
+#[cfg_attr(test, derive(Default))]
 #[command(next_help_heading = "Text and files")]
 pub struct ChatOptions {
     /// Send this text at the answer; a listener sends it to its first caller only
@@ -149,9 +150,13 @@ impl ChatSession {
 
     /// Waits until each line of `--text-input` that has been read is confirmed or has failed, or none is for `LINE_TIMEOUT`.
     pub async fn wait_for_lines(&self) {
+        self.wait_for_lines_with_timeout(LINE_TIMEOUT).await;
+    }
+
+    async fn wait_for_lines_with_timeout(&self, timeout: Duration) {
         let mut counts = self.pending_line_count.subscribe();
         while let count @ 1.. = { *counts.borrow_and_update() } {
-            if tokio::time::timeout(LINE_TIMEOUT, counts.wait_for(|new_count| *new_count < count)).await.is_err() {
+            if tokio::time::timeout(timeout, counts.wait_for(|new_count| *new_count < count)).await.is_err() {
                 return;
             }
         }
@@ -199,4 +204,23 @@ fn print_update(output: Output, update: ChatUpdate, next_progress_time: &mut Ins
         }
         _ => {}
     }
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn unconfirmed_line_times_out_although_further_lines_are_read() {
+    let session = ChatSession::new(ChatOptions::default(), Output { is_json: true }).unwrap();
+    session.pending_line_count.send_replace(1);
+    let read_lines = async {
+        for _ in 0..3000 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+            session.pending_line_count.send_modify(|count| *count += 1);
+        }
+    };
+    let (start_time, timeout) = (Instant::now(), Duration::from_millis(100));
+    tokio::select! {
+        () = session.wait_for_lines_with_timeout(timeout) => assert!(start_time.elapsed() >= timeout),
+        () = read_lines => panic!("the wait has not timed out after 30 s"),
+    }
+    assert!(session.check_delivery().unwrap_err().to_string().ends_with("of --text-input did not arrive"));
 }

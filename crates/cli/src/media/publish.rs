@@ -103,8 +103,8 @@ impl PublishClient {
 
     fn handle_state(&self, state: PublisherState) -> Update {
         if matches!(state, PublisherState::Ended(PublisherEnd::Stopped)) && self.is_channel_occupied() {
-            let message = "another publisher is running on the channel, and test data does not replace it; to take over, \
-                           name the media with --input or --input-command";
+            let message = "another publisher is running on the channel, or is cut off, and test data does not replace it; \
+                           to take over, pass --input synthetic, or name the media with --input or --input-command";
             return Update::State(State::ended(message, Some(FailureKind::InvalidInput)));
         }
         let is_waiting = self.needs_vacancy && state == PublisherState::Standby;

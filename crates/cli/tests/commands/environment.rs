@@ -67,7 +67,8 @@ fn non_blocking_standard_streams_carry_every_frame() {
     cluster.run_command("subscriber add ada@example.org --channel news --output ada.ticket");
     let (mut input, publisher_stdin, _) = create_full_stream(false);
     let (mut output, viewer_stdout, filler_length) = create_full_stream(false);
-    let mut publisher = RawProcess::spawn(cluster.create_command(BINARY, "publish --input -").stdin(publisher_stdin));
+    let mut publisher =
+        RawProcess::spawn(cluster.create_command(BINARY, "publish --input - --input-mode live").stdin(publisher_stdin));
     let log = std::fs::File::create(cluster.get_path("viewer.log")).unwrap();
     let mut command = cluster.create_command(BINARY, "watch ada.ticket --output -");
     let mut viewer = RawProcess::spawn(command.stdout(viewer_stdout).stderr(log));

@@ -34,7 +34,7 @@ impl Publisher {
     }
 
     /// Like [`start`](Self::start), or with `is_standby` like [`start_standby`](Self::start_standby), for test data. It
-    /// replaces only other test data, and is a standby for as long as the roster hears any other publisher.
+    /// replaces only other test data, and is a standby until any other publisher has told the roster of its end.
     pub fn start_test_data(config: PublisherConfig, options: &NetworkOptions, is_standby: bool) -> Result<Self, Error> {
         let create_node = if is_standby { PublisherNode::new_standby } else { PublisherNode::new };
         Self::spawn_driver(options, |now, entropy| create_node(config, now, entropy).with_test_data())

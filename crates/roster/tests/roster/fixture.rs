@@ -104,6 +104,10 @@ pub struct Publisher {
 }
 
 impl Publisher {
+    pub fn end_broadcast(&mut self) {
+        self.watcher.close_after_end(&mut self.endpoint);
+    }
+
     pub fn add_joiners(&mut self, indices: Range<usize>) {
         self.joining.extend(create_subscribers(indices));
         self.has_new_joiners = true;

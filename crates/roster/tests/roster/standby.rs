@@ -45,7 +45,7 @@ fn standby_takes_over_1_s_after_a_majority_last_heard_the_publisher() {
 }
 
 #[test]
-fn test_data_yields_to_a_publisher_without_a_relay_until_that_is_silent() {
+fn test_data_yields_to_a_publisher_that_has_no_relay_or_is_cut_off_until_that_has_ended() {
     for takeover in [Takeover::Immediate, Takeover::AfterSilence] {
         let mut cluster = Cluster::start(3);
         cluster.start_publisher();
@@ -56,9 +56,27 @@ fn test_data_yields_to_a_publisher_without_a_relay_until_that_is_silent() {
         cluster.run_for(5_000);
         assert!(!has_view(&cluster, index), "{takeover:?}: test data has replaced the publisher");
         set_outbound(&mut cluster, 0, Impairment::Blocked);
+        cluster.run_for(30_000);
+        assert!(!has_view(&cluster, index), "{takeover:?}: test data has replaced the silent publisher");
+        set_outbound(&mut cluster, 0, Impairment::Clean);
+        cluster.run_for(3_000);
+        cluster.publishers[0].node_mut().end_broadcast();
         let delay = cluster.wait_until(|cluster| has_view(cluster, index));
         assert!(delay < Duration::from_millis(1_300), "{takeover:?}: took {delay:?}");
     }
+}
+
+#[test]
+#[should_panic(expected = "test data has replaced the publisher")]
+fn test_data_yields_to_a_publisher_that_is_cut_off_since_before_a_restart_of_the_roster() {
+    let mut cluster = Cluster::start(3);
+    cluster.start_publisher();
+    set_outbound(&mut cluster, 0, Impairment::Blocked);
+    cluster.start_all_nodes();
+    let index = cluster.add_publisher();
+    cluster.publishers[index].node_mut().watcher.set_test_data(true);
+    cluster.run_for(10_000);
+    assert!(!has_view(&cluster, index), "test data has replaced the publisher");
 }
 
 #[test]

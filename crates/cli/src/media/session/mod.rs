@@ -117,6 +117,7 @@ pub async fn run_session(
     result
         .and(sender.map_or(Ok(()), Sender::check_delivery))
         .and(client.check_end())
+        .and(sender.filter(|_| has_signal).map_or(Ok(()), Sender::check_interruption))
         .and(printer.totals.borrow().check_reliable_frames())
 }
 

@@ -157,6 +157,18 @@ impl<'a, C: Client> Sender<'a, C> {
         self.is_sending.get()
     }
 
+    /// Fails if a stop signal may have truncated a file. The end of a pipe proves nothing, since Ctrl-C ends its writer too.
+    pub fn check_interruption(&self) -> Result<()> {
+        if self.source.borrow().is_mode_assumed {
+            return Err(failure!(
+                Unavailable,
+                "a signal has stopped standard input, so a file in it is truncated; for an encoder, pass --input-mode \
+                 live or use --input-command"
+            ));
+        }
+        Ok(())
+    }
+
     /// Fails if the input was invalid, or has lost frames that it must not lose. The client must have ended.
     pub fn check_delivery(&self) -> Result<()> {
         self.error.take().map_or(Ok(()), Err)?;

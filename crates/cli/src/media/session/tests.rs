@@ -108,7 +108,13 @@ async fn run_party(
     mode: InputMode,
     drive_client: impl AsyncFnOnce(&MockClient, PipeWriter) -> Option<PipeWriter>,
 ) -> (String, Vec<String>) {
-    let ((update_sender, updates), (reader, writer)) = (mpsc::unbounded_channel(), std::io::pipe().unwrap());
+    let (reader, writer) = std::io::pipe().unwrap();
+    run_source(Source::from_descriptor(reader, role, mode), async |client| drive_client(client, writer).await).await
+}
+
+/// The result of `drive_client` is dropped after the session.
+async fn run_source<T>(source: Source, drive_client: impl AsyncFnOnce(&MockClient) -> T) -> (String, Vec<String>) {
+    let (update_sender, updates) = mpsc::unbounded_channel();
     let client = MockClient {
         update_sender,
         updates: updates.into(),
@@ -117,10 +123,28 @@ async fn run_party(
         offer_count: Cell::new(0),
         payloads: RefCell::default(),
     };
-    let (options, source) = (SessionOptions::default(), Source::from_descriptor(reader, role, mode));
+    let options = SessionOptions::default();
     let session = run_session(Output { is_json: true }, &options, &client, Some(source), Sink::default());
-    let (result, _open_writer) = tokio::join!(session, drive_client(&client, writer));
+    let (result, _driver_result) = tokio::join!(session, drive_client(&client));
     (result.err().map(|error| error.to_string()).unwrap_or_default(), client.payloads.take())
+}
+
+#[tokio::test]
+async fn encoder_stops_when_the_call_rings_again() {
+    // Its only frame is its process ID.
+    let source = Source::from_script(r"printf '\1\0\0\10%08d' $$; exec sleep 600", SenderRole::Caller);
+    let (error, payloads) = run_source(source, async |client| {
+        for call_index in 0..2 {
+            client.connect_call().await;
+            wait_until(|| !client.payloads.borrow()[call_index].is_empty()).await;
+            let process_id = nix::unistd::Pid::from_raw(client.payloads.borrow()[call_index].parse().unwrap());
+            client.report_state(State::new(RINGING_STATE_NAME, "")).await;
+            wait_until(|| nix::sys::signal::kill(process_id, None).is_err()).await;
+        }
+        client.close().await;
+    })
+    .await;
+    assert!(error.is_empty() && payloads[0] != payloads[1], "{error}, {payloads:?}");
 }
 
 #[tokio::test]

@@ -57,6 +57,8 @@ enum Producer {
 pub struct Source {
     pub role: SenderRole,
     pub mode: InputMode,
+    /// Whether the input counts as live although it may be a file.
+    pub is_mode_assumed: bool,
     /// Is printed when the session starts.
     pub warning: Option<&'static str>,
     producer: Producer,
@@ -95,13 +97,18 @@ impl Source {
                 Producer::Udp(UdpInput::bind(address).with_context(|| format!("cannot listen on udp://{address}"))?)
             }
         };
-        Ok(Self { warning: options.get_warning(role), ..Self::new(producer, role, mode, options.input_format) })
+        Ok(Self {
+            warning: options.get_warning(role),
+            is_mode_assumed: options.is_mode_assumed(role, mode),
+            ..Self::new(producer, role, mode, options.input_format)
+        })
     }
 
     fn new(producer: Producer, role: SenderRole, mode: InputMode, format: MediaFormat) -> Self {
         Self {
             role,
             mode,
+            is_mode_assumed: false,
             warning: None,
             follows_audio_bitrate: false,
             producer,
@@ -117,6 +124,13 @@ impl Source {
     pub fn from_descriptor(descriptor: impl Into<OwnedFd>, role: SenderRole, mode: InputMode) -> Self {
         let producer = Producer::Stdin(PipeReader::start(descriptor.into(), BLOCKING_CHUNK_COUNT).unwrap());
         Self::new(producer, role, mode, MediaFormat::Auto)
+    }
+
+    /// Returns a source that runs `script` like a call's `--input-command`.
+    #[cfg(test)]
+    pub fn from_script(script: &str, role: SenderRole) -> Self {
+        let command = CommandInput::new(script.to_owned(), false, LIVE_CHUNK_COUNT, Output { is_json: true });
+        Self::new(Producer::Command(Box::new(command)), role, InputMode::Live, MediaFormat::Frames)
     }
 
     pub fn is_live_call(&self) -> bool {
@@ -284,9 +298,7 @@ impl Source {
 #[tokio::test]
 async fn command_is_restarted_with_the_advised_audio_bitrate() {
     let script = r#"printf '\1\0\0\5%s' "$BLINDRELAY_AUDIO_BITRATE"; exec sleep 600"#;
-    let command = CommandInput::new(script.to_owned(), false, LIVE_CHUNK_COUNT, Output { is_json: true });
-    let mut source =
-        Source::new(Producer::Command(Box::new(command)), SenderRole::Caller, InputMode::Live, MediaFormat::Frames);
+    let mut source = Source::from_script(script, SenderRole::Caller);
     source.follows_audio_bitrate = true;
     let totals = &mut Totals::default();
     for (advice, expected_bitrate, expected_length) in

@@ -27,8 +27,8 @@ pub struct SourceOptions {
     /// a broadcast restarts it if it fails
     #[arg(long, value_name = "COMMAND", conflicts_with = "input", value_parser = NonEmptyStringValueParser::new())]
     input_command: Option<String>,
-    /// Whether the input is live or a file. A call needs it for a pipe and for udp:// [default: file for a regular
-    /// file, otherwise live]
+    /// Whether the input is live or a file. A call needs it for a pipe and for udp://, and without it a signal makes
+    /// `publish` of a pipe fail [default: file for a regular file, otherwise live]
     #[arg(long, value_name = "MODE")]
     input_mode: Option<InputMode>,
     /// The format of the input
@@ -83,6 +83,15 @@ impl SourceOptions {
     /// Returns whether the input is test data because no flag names one.
     pub fn is_unnamed(&self) -> bool {
         self.input.is_none() && self.input_command.is_none()
+    }
+
+    /// Returns whether `mode` is only assumed: the input is a pipe that may as well carry a file.
+    pub(super) fn is_mode_assumed(&self, role: SenderRole, mode: InputMode) -> bool {
+        // A standby drops its input until the takeover, so that cannot be a file.
+        role == SenderRole::Publisher
+            && mode == InputMode::Live
+            && self.is_standard_input()
+            && self.input_mode.is_none()
     }
 
     /// Returns what the user must know about the input before it is sent.

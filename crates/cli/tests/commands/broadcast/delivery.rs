@@ -106,7 +106,7 @@ fn publisher_without_an_input_replaces_only_test_data() {
     first_publisher.wait_for_stderr("sends test data");
     let mut second_publisher = cluster.start_publisher("");
     first_publisher.assert_exit(7);
-    let mut publisher = cluster.start_publisher("--input -");
+    let mut publisher = cluster.start_publisher("--input - --input-mode live");
     second_publisher.assert_exit(7);
     for arguments in ["publish --duration 20s", "publish --duration 20s --video-kbps 2500"] {
         let mut late_publisher = cluster.spawn_process(arguments);
@@ -118,12 +118,36 @@ fn publisher_without_an_input_replaces_only_test_data() {
 }
 
 #[test]
-#[should_panic(expected = "the file is truncated")]
-fn signal_inside_an_undeclared_pipe_of_a_file_fails_the_publisher() {
+fn test_data_does_not_replace_a_publisher_that_the_roster_does_not_hear() {
     let cluster = Cluster::start(1, 1);
-    let mut publisher = cluster.start_publisher("--input -");
-    publisher.write_stdin(b"\0\0\0\x03one");
-    wait_until(|| publisher.get_progress("sent_frame_count") == 1, || publisher.get_stderr());
-    publisher.send_signal(Signal::Terminate);
-    assert_ne!(publisher.wait_for_exit(), 0, "the file is truncated");
+    let mut publisher = cluster.start_publisher("--input - --input-mode live");
+    // The second report follows a probe of the registered publisher.
+    let report_count = publisher.get_events("progress").len();
+    wait_until(|| publisher.get_events("progress").len() >= report_count + 2, || publisher.get_stderr());
+    publisher.send_signal(Signal::Stop);
+    let mut late_publisher = cluster.spawn_process("publish --duration 20s");
+    late_publisher.assert_exit(2);
+    late_publisher.wait_for_stderr("--input synthetic");
+    publisher.send_signal(Signal::Continue);
+    let write_frame = || {
+        publisher.write_stdin(b"\0\0\0\x03one");
+        publisher.get_progress("sent_frame_count") > 0
+    };
+    wait_until(write_frame, || "the publisher does not resume".to_owned());
+    publisher.send_signal(Signal::Kill);
+    cluster.start_publisher("--input synthetic").terminate();
+    cluster.start_publisher("").terminate();
+}
+
+#[test]
+fn signal_inside_a_pipe_fails_the_publisher_unless_the_pipe_is_declared_live() {
+    let cluster = Cluster::start(1, 1);
+    for (flags, expected_code) in [("", 3), ("--input-mode file", 3), ("--input-mode live", 0)] {
+        let mut publisher = cluster.start_publisher(&format!("--input - {flags}"));
+        publisher.write_stdin(b"\0\0\0\x03one");
+        wait_until(|| publisher.get_progress("sent_frame_count") == 1, || publisher.get_stderr());
+        publisher.send_signal(Signal::Terminate);
+        publisher.wait_for_state("ended");
+        publisher.assert_exit(expected_code);
+    }
 }
