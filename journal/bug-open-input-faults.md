@@ -13,8 +13,8 @@ truncated with exit code 0 without it. The first premise was wrong: a signal may
 a signal, and `--input-mode live` restores 0. Waiting for the pipe's end would prove nothing, since Ctrl-C ends `cat` too. `--duration` asks for the truncation, and still gives 0.
 
 **Counts after a redial.** A caller's count of reliable frames continues in the new call, so a new listener reported all earlier ones as missing. Resetting it at the redial was rejected:
-a listener that has only timed the call out then no longer learns how many frames it has lost, which `totals.rs` requires. Segments and statuses now state the count at the redial, for one
-more byte each, and only a listener without a record of that caller skips it.
+a listener that has only timed the call out then no longer learns how many frames it has lost, which `totals.rs` requires. Statuses now state the count at the redial, and only a listener
+without a record of that caller skips it. Segments have one bit for it: a whole byte cost 22 audio frames in `audio_survives_data_bursts_that_the_link_can_carry`.
 
 **A chat's last confirmation** never has a certain receipt, and its loss failed the listener. The chat confirms each text and file itself, so its frames no longer count as undelivered.
 

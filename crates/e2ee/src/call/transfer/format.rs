@@ -51,10 +51,24 @@ fn deserialize_zeroizing<'de, D: Deserializer<'de>>(deserializer: D) -> Result<B
 pub struct StreamHeader {
     /// A sender starts another stream when it has given up frames.
     pub id: u32,
-    /// How many reliable frames preceded the stream.
-    pub earlier_frame_count: u64,
-    /// How many of those belong to a caller's earlier calls.
-    pub call_start_count: u64,
+    /// Twice `earlier_frame_count`, plus `is_first_of_call`. A byte more in each segment costs audio on a narrow link.
+    start: u64,
+}
+
+impl StreamHeader {
+    pub fn new(id: u32, earlier_frame_count: u64, is_first_of_call: bool) -> Self {
+        Self { id, start: earlier_frame_count << 1 | u64::from(is_first_of_call) }
+    }
+
+    /// Returns how many reliable frames preceded the stream.
+    pub fn get_earlier_frame_count(self) -> u64 {
+        self.start >> 1
+    }
+
+    /// Returns whether all of those belong to a caller's earlier calls.
+    pub fn is_first_of_call(self) -> bool {
+        self.start & 1 == 1
+    }
 }
 
 /// The payload of a sealed data frame. One without chunks is a probe, which only causes a receipt.

@@ -171,11 +171,14 @@ impl TransferReceiver {
         self.schedule_receipt(now);
         // Sealed frames are accepted in sender order, so another stream is a newer one.
         if self.stream_id != Some(segment.stream.id) {
-            self.skip_earlier_calls(segment.stream.call_start_count);
-            if let frame_count @ 1.. = segment.stream.earlier_frame_count.saturating_sub(self.settled_count) {
+            let earlier_frame_count = segment.stream.get_earlier_frame_count();
+            if segment.stream.is_first_of_call() {
+                self.skip_earlier_calls(earlier_frame_count);
+            }
+            if let frame_count @ 1.. = earlier_frame_count.saturating_sub(self.settled_count) {
                 output.push_event(CallEvent::SessionGap { frame_count });
             }
-            self.start_stream(Some(segment.stream.id), segment.stream.earlier_frame_count);
+            self.start_stream(Some(segment.stream.id), earlier_frame_count);
         }
         if segment.chunks.is_empty() {
             return;

@@ -90,7 +90,7 @@ impl Stream {
         // Unlike a random number, the time differs between a restored memory snapshot and its original.
         let id = incarnation.wrapping_add(session.sealer.get_timestamp_ms(now) + earlier_frame_count) as u32;
         Self {
-            header: StreamHeader { id, earlier_frame_count, call_start_count },
+            header: StreamHeader::new(id, earlier_frame_count, earlier_frame_count == call_start_count),
             incarnation,
             segments: VecDeque::new(),
             checksum: Checksum::default(),
