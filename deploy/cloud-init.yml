@@ -23,7 +23,7 @@ runcmd:
     apt-get install --yes /root/blindrelay.deb
     chown -R blindrelay: /var/lib/blindrelay-relay
     install -m 644 /usr/share/blindrelay/deploy/sysctl.conf /etc/sysctl.d/60-blindrelay.conf
-    sysctl -p /etc/sysctl.d/60-blindrelay.conf
+    sysctl -p /etc/sysctl.d/60-blindrelay.conf || echo "warning: in a container, apply these settings on its host" >&2
     install -D -m 644 /usr/share/blindrelay/deploy/enrolled.conf /etc/systemd/system/blindrelay-relay.service.d/enrolled.conf
     systemctl daemon-reload
     systemctl enable --now blindrelay-relay

@@ -31,6 +31,7 @@ of its time, and its figures are not updated. The [docs](../README.md#documentat
 | [power-loss](power-loss.md) | The roster under power loss on separate machines |
 | [wire-version-4](wire-version-4.md) | Feature bits, resumption tokens, keyframe requests, and reserved layouts |
 | [enrollment](enrollment.md) | Relays that join without the offline key, and what a thief of their credential gets |
+| [six-hosts](six-hosts.md) | The operator's steps and every unit, under a real systemd |
 | [short-links](short-links.md) | What a link of 250 characters must leave out, and where that goes |
 | [manifests](manifests.md) | Forks, distribution and bootstrap names |
 | [subscriber-lists](subscriber-lists.md) | Why the roster decides, and how local lists are written |
