@@ -29,3 +29,39 @@ Not restored:
 - New values for the ping allowance, the load meter and the calls' load restate changed rules, and have no stricter form.
 
 No fix of the four open bugs that these tests show was attempted with this change. [Two later attempts](bug-stalled-joiner-loses-video.md) for the stalling joiner failed.
+
+## Between 0.3.0 and 0.4.0
+
+A model that wrote none of the changes read the removed lines of the test files from `418123f` to `bc77adf5`, the changes to tests that were added in between, and the changes to
+the testbed's verdict. Most are new signatures, or expected failures that now pass with the same bounds. The verdict lost no check.
+
+### Weaker, and restored
+
+| Change | Now | Result |
+| --- | --- | --- |
+| `c175e5e9` let `repair_does_not_multiply_the_load_on_a_short_queue` miss any part of P5 | Its first 20 seeds must keep all of P5 but late video and single viewers' shares again | Pass. The search still finds a viewer with 96% on seed 23 |
+| `viewers_leave_a_congested_uplink` was an expected failure | `d2bbed87` had restored it exactly | Passes |
+| The isolated relay's test ran 24 s on 20 seeds, for 40 s on 200 | The former scenario is back beside it | **Open bug:** seed 65 is 12% frozen, against 7.5%. The other 199 pass. The uplink's queue makes the ingest relay seem silent, and the publisher starts a second copy |
+| A full relay must keep the video of 180 viewers, for 92% of the frames of 335 | The former bound, as 308 viewers with video | **Open bug:** 247. The audio of all 600 takes the rest, by design |
+| `8328e8c0`: a narrow call connects within 3 s, for 2 s | `narrow_call_connects_within_2_seconds` | **Open bug**, within P5: 2,020 and 2,040 ms on 2 of 100 seeds |
+| The suspended listener's pipe holds 1 MB, so its producer never blocks | A test whose producer blocks | **Open bug:** the caller gets the producer's backlog. No reader of a pipe can see that |
+| `aa477a66`: a lapsed link has 3 s before it must be refused | The load test checks at once again, since its publisher starts after every removal | Passes. With a running publisher, the 3 s are those of P3, so the former check was a race |
+| `8d1a68f4`: 11 of 40 seeds of two narrow relays may violate a promise | Only P5, and an expected failure requires P5 on every seed | The other promises hold |
+| A viewer at a saturated worker has 500 ms for its first bundle, for 400 | 400 ms | Passes |
+
+### Kept
+
+| Change | Why |
+| --- | --- |
+| The lossy handshakes are 4,000 with under 20 late ones, for 1,000 with under 5 | The rates are the same. QUIC's own randomness makes each run a new sample, so the larger one only decides more reliably |
+| A contended host runs 3 seeds, for 20 | The former test stopped at its first failure, and required 105 viewers. The new one requires all 600, and passed once on 20 seeds, which took 427 s |
+| `tight-links` and five sweeps run 20 seeds, where their expected failures searched 200 or 400 | Twenty is what passing sweeps have, and a search that finds nothing is too slow for CI. |
+| A last relay's test bounds the frozen share, where it required no `video_suspended` | That counter went with the former overload rules. The share is its effect |
+| The transfers of `stalls.rs` wait up to 20 s for their receipts, for 3 s | The sender's buffer now accepts frames long before they leave, so 3 s after the last one means something else. Both forms require every frame, and neither bounds the total |
+| A viewer that leaves is no longer locked out within 3 s | No promise covers that. A removal, a revocation and an expiry after the leave are each tested with the 3 s |
+| The tests of the input's classifier, the selector's reserves and its rule for a lossy ingest relay, and the former overload rules are deleted | So is that code. The tests of commands and sweeps cover the behavior that remains |
+| A blocked listener confirms 4 frames, for 100. The backpressure test sends audio, for data | A listener now confirms only what it has written, and data is reliable |
+| The flood of one ticket has shorter bursts | Its rate and bounds are the same. The bursts had stalled the flood's own links |
+| `62f7965d` and `e023698a` loosened three bounds of narrow calls | `6a84bde5` set them to their first values or below |
+
+`2e820bd4` made `calls_leave_an_altering_relay_at_once_and_do_not_return` an expected failure, with a row among the known issues. Its seeds and bounds are unchanged.

@@ -5,7 +5,7 @@ use std::io::{Read, Write};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use blindrelay_net::process::Signal;
 use blindrelay_proto::Entropy;
@@ -241,6 +241,37 @@ fn input_from_the_wait_for_a_passphrase_does_not_reach_a_caller() {
 #[test]
 fn input_from_a_suspension_of_the_listener_does_not_reach_a_caller() {
     assert_no_input_from_before_the_call(true);
+}
+
+/// The listener discards what is in its pipe, but cannot see what a producer holds while that pipe is full.
+#[test]
+#[should_panic(expected = "the caller got a frame from before the call")]
+fn backlog_of_a_producer_that_the_suspended_listener_has_blocked_does_not_reach_a_caller() {
+    const INTERVAL: Duration = Duration::from_millis(20);
+    let cluster = Cluster::start(1, 1);
+    cluster.run_command("invite create source --output source.invite");
+    nix::unistd::mkfifo(&cluster.get_path("input"), nix::sys::stat::Mode::S_IRWXU).unwrap();
+    let script = "exec \"$0\" --json call listen --input - --input-mode live < input";
+    let mut listener = Process::spawn(cluster.create_command("sh", "-c").args([script, BINARY]));
+    let (mut input, start) = (File::create(cluster.get_path("input")).unwrap(), Instant::now());
+    // It never catches up, so the result does not depend on the duration of the call's setup. It ends with the listener.
+    std::thread::spawn(move || {
+        (0u32..).try_for_each(|index| {
+            sleep(INTERVAL);
+            let mut frame = encode_frame(0);
+            frame[4..8].copy_from_slice(&index.to_be_bytes());
+            input.write_all(&frame)
+        })
+    });
+    listener.wait_for_state("waiting");
+    listener.send_signal(Signal::Stop);
+    sleep(Duration::from_secs(6));
+    let resume_time = start.elapsed();
+    listener.send_signal(Signal::Continue);
+    let caller = cluster.spawn_process("call dial source.invite --video-kbps 0 --output -");
+    wait_until(|| caller.get_stdout().len() >= FRAME_LENGTH, || caller.get_stderr());
+    let capture_time = INTERVAL * u32::from_be_bytes(caller.get_stdout()[4..8].try_into().unwrap());
+    assert!(capture_time >= resume_time, "the caller got a frame from before the call");
 }
 
 #[test]

@@ -203,24 +203,33 @@ fn sizes_and_times_of_datagrams_do_not_follow_the_speech() {
     assert!(trace_datagrams(|_| 160) == silence);
 }
 
+/// Returns when the first frame of a call on 64 kbit/s arrives, which must be within 3 s.
+fn measure_setup_ms(seed: u64) -> usize {
+    let link = LinkProfile { bandwidth_kbps: 64.0, ..create_path(40.0, 5.0, 0, 0).link };
+    let mut network = Network::with_listener_link(2, 1, link, seed);
+    network.add_caller(link);
+    let setup_ms = (FRAME_MS..=3000).step_by(FRAME_MS).find(|time_ms| {
+        // A frame that is refused counts as lost.
+        network.parties[CALLER]
+            .node
+            .node_mut()
+            .send_frame(network.now, create_audio_frame(time_ms / FRAME_MS, 40))
+            .ok();
+        network.run_for(FRAME_MS as u64);
+        network.events[LISTENER].iter().any(|event| event.get_frame().is_some())
+    });
+    setup_ms.unwrap_or_else(|| panic!("seed {seed}: no frame has arrived"))
+}
+
+/// About one seed of 50 takes longer.
+#[test]
+#[should_panic(expected = "the setup takes over 2 s")]
+fn narrow_call_connects_within_2_seconds() {
+    assert_eq!((0..2000).find(|seed| measure_setup_ms(*seed) > 2000), None, "the setup takes over 2 s");
+}
+
 #[test]
 fn narrow_calls_connect_within_3_seconds_and_mostly_within_half_of_that() {
-    let measure_setup_ms = |seed| {
-        let link = LinkProfile { bandwidth_kbps: 64.0, ..create_path(40.0, 5.0, 0, 0).link };
-        let mut network = Network::with_listener_link(2, 1, link, seed);
-        network.add_caller(link);
-        let setup_ms = (FRAME_MS..=3000).step_by(FRAME_MS).find(|time_ms| {
-            // A frame that is refused counts as lost.
-            network.parties[CALLER]
-                .node
-                .node_mut()
-                .send_frame(network.now, create_audio_frame(time_ms / FRAME_MS, 40))
-                .ok();
-            network.run_for(FRAME_MS as u64);
-            network.events[LISTENER].iter().any(|event| event.get_frame().is_some())
-        });
-        setup_ms.unwrap_or_else(|| panic!("seed {seed}: no frame has arrived"))
-    };
     let setups_ms = Vec::from_iter((0..100).map(measure_setup_ms));
     assert!(setups_ms.iter().filter(|time_ms| **time_ms <= 1500).count() > 50, "setups_ms is {setups_ms:?}");
 }

@@ -30,7 +30,6 @@ fn calls_resume_within_800_ms_after_a_sixth_of_the_relays_die() {
     assert_sweep_passes(&create_scenario(12, 30, "", tail), &FaultConfig::default());
 }
 
-/// The one call is in the zone of relay 0, so relay 1 is only its standby.
 #[test]
 fn audio_through_a_busy_relay_arrives_within_250_ms() {
     let tail = "simulator = { relay_slowdown = 50 }
@@ -39,6 +38,7 @@ fn audio_through_a_busy_relay_arrives_within_250_ms() {
     crate::assert_seeds_meet_bounds(&text, &[1, 2], |scenario| simulate_judged(scenario, &FaultConfig::default()));
 }
 
+/// The one call is in the zone of relay 0, so relay 1 is only its standby.
 #[test]
 fn call_passes_through_the_zone_of_its_reporter() {
     let text = create_scenario(2, 1, "", "").replace("roster_count = 1", "roster_count = 1, zone_count = 2");
@@ -125,17 +125,32 @@ fn calls_leave_a_relay_that_is_narrow() {
     }
 }
 
-/// With two relays, the standby of the second fault is the relay of the first. A tenth of the seeds still has a
-/// late picture, which is a known issue. A stale rate estimate of the standby makes that seven tenths.
-#[test]
-fn calls_leave_a_narrow_relay_for_one_that_was_narrow_before() {
+/// With two relays, the standby of the second fault is the relay of the first.
+fn create_successive_narrowing() -> Scenario {
     let tail = "link.sick = { rtt_ms = 60, bandwidth_kbps = 400 }
         event = [{ at_s = 3, action = 'set_link', target = 'relay:busiest', link = 'sick', duration_s = 4 },
             { at_s = 20, action = 'set_link', target = 'relay:busiest', link = 'sick' }]";
     let text = create_scenario(2, 4, "", tail).replace("duration_s = 16", "duration_s = 28");
-    let scenario = Scenario::parse(&text.replace("video_share = 0.5", "video_share = 1")).unwrap();
+    Scenario::parse(&text.replace("video_share = 0.5", "video_share = 1")).unwrap()
+}
+
+/// A tenth of the seeds still has a late picture. A stale rate estimate of the standby makes that seven tenths.
+#[test]
+fn calls_leave_a_narrow_relay_for_one_that_was_narrow_before() {
+    let scenario = create_successive_narrowing();
     let sweep = Sweep::run(&scenario, 40, |scenario| simulate_judged(scenario, &FaultConfig::default()));
+    assert!(sweep.violations.iter().all(|(_, violation)| violation.starts_with("P5")), "{sweep}");
     assert!(sweep.violations.len() <= 11, "{sweep}");
+}
+
+#[test]
+#[should_panic(expected = "P5: ")]
+fn calls_keep_p5_when_two_relays_narrow_in_turn() {
+    let scenario = create_successive_narrowing();
+    for seed in 1..=crate::MAX_SEARCHED_SEED_COUNT {
+        let report = simulate_judged(&Scenario { seed, ..scenario.clone() }, &FaultConfig::default());
+        assert!(report.list_violations().is_empty(), "seed {seed}: {:?}", report.list_violations());
+    }
 }
 
 /// Forging costs a real relay so much CPU time that its links seem narrow at first. It still forwards probes afterwards.

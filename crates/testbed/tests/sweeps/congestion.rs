@@ -7,7 +7,7 @@ use blindrelay_testbed::scenario::Scenario;
 use blindrelay_testbed::sim::{Bottleneck, BottleneckScope, FaultConfig, simulate};
 
 use crate::{
-    SEED_COUNT, assert_every_seed_keeps_p5, assert_seeds_meet_bounds, assert_seeds_pass, assert_sweep_and_seeds_pass,
+    SEED_COUNT, assert_no_seed_misses, assert_seeds_meet_bounds, assert_seeds_pass, assert_sweep_and_seeds_pass,
     assert_sweep_passes, simulate_judged,
 };
 
@@ -98,7 +98,7 @@ fn a_relay_failure_at_a_datagram_limit_causes_no_collapse() {
 }
 
 #[test]
-#[should_panic(expected = "P5 is missed on seed")]
+#[should_panic(expected = "P5 is missed in part")]
 fn repair_does_not_multiply_the_load_on_a_short_queue() {
     const MAX_LOAD_RATIO: f64 = 1.1;
     let text = create_scenario_text(MANY_VIEWERS, "");
@@ -117,7 +117,7 @@ fn repair_does_not_multiply_the_load_on_a_short_queue() {
         simulation.report
     };
     assert_seeds_meet_bounds(&text, &[1], create_report);
-    assert_every_seed_keeps_p5(&text, create_report);
+    assert_no_seed_misses(&text, create_report);
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! Relays at their limits, and the return to a balanced load.
 
+use std::sync::LazyLock;
+
 use blindrelay_testbed::report::{ExpectationReport, Report};
 use blindrelay_testbed::scenario::Scenario;
 use blindrelay_testbed::sim::{FaultConfig, Sweep, simulate};
@@ -289,16 +291,32 @@ fn busy_relay_resumes_video_within_3_s_of_a_pause() {
 }
 
 /// The thread has time for the video of about 350 viewers, or for the audio of 1,200. Each keyframe keeps it busy for a second.
-#[test]
-fn full_relay_gives_everyone_audio_and_keeps_its_video_through_keyframes() {
+static FULL_RELAY_REPORT: LazyLock<Report> = LazyLock::new(|| {
     let calls = "media.c = { audio_kbps = 32, video_kbps = 600 }
         calls = { count = 12, media = 'c', video_share = 0.5, ramp_s = 15, mean_duration_s = 300 }";
-    let report = simulate_slow_relay(1, 44, "ramp_s = 15, viewer_count = 600", calls);
+    simulate_slow_relay(1, 44, "ramp_s = 15, viewer_count = 600", calls)
+});
+
+/// Returns how many of that relay's viewers have video in each steady second.
+fn list_video_counts() -> Vec<f64> {
+    let seconds = FULL_RELAY_REPORT.viewers.timeline[20..40].iter();
+    seconds.map(|second| 6.0 * (100.0 - second.delivery.frozen_percent.unwrap())).collect()
+}
+
+/// When such a relay refused the rest, it gave 335 viewers 92% of their frames.
+#[test]
+#[should_panic(expected = "viewers have video")]
+fn full_relay_keeps_the_video_of_as_many_viewers_as_at_its_capacity() {
+    let mean_count = list_video_counts().iter().sum::<f64>() / 20.0;
+    assert!(mean_count >= 335.0 * 0.92, "{mean_count} viewers have video");
+}
+
+#[test]
+fn full_relay_gives_everyone_audio_and_keeps_its_video_through_keyframes() {
+    let (report, video_counts) = (&*FULL_RELAY_REPORT, list_video_counts());
     let seconds = &report.viewers.timeline[20..40];
     assert!(report.viewers.total.join_ms.max.is_some_and(|join_ms| join_ms <= 3000), "{report}");
     assert!(report.viewers.total.audio.steady.delivered_percent >= Some(99.9), "{report}");
-    let video_counts =
-        Vec::from_iter(seconds.iter().map(|second| 6.0 * (100.0 - second.delivery.frozen_percent.unwrap())));
     assert!(report.calls.audio.deliveries.steady.delivered_percent >= Some(99.0), "{report}");
     let playing_counts = Vec::from_iter(seconds.iter().map(|second| second.playing_count));
     let is_kept = playing_counts.iter().all(|count| *count == 600) && video_counts.iter().all(|count| *count >= 180.0);

@@ -16,6 +16,7 @@ use std::sync::Mutex;
 use blindrelay_testbed::report::{Report, Status};
 use blindrelay_testbed::scenario::Scenario;
 use blindrelay_testbed::sim::{FaultConfig, Sweep, simulate};
+use rayon::prelude::*;
 
 const SEED_COUNT: usize = 20;
 const MAX_SEARCHED_SEED_COUNT: u64 = 400;
@@ -66,20 +67,28 @@ fn assert_seeds_pass(scenario: &Scenario, seed_count: usize, create_report: impl
     assert!(misses.is_empty(), "P5 is missed in part, on {} of {seed_count} seeds: {misses:#?}", misses.len());
 }
 
-/// For a test that is expected to fail with "P5 is missed on seed". It asserts the bounds and the other promises on
-/// [`SEED_COUNT`] seeds, and then searches for a seed that misses any part of P5.
+/// For a test that is expected to fail with "P5 is missed in part". It asserts everything else like [`assert_seeds_pass`],
+/// and then searches further seeds for such a miss, so that a change of timing cannot make it pass.
 #[track_caller]
-fn assert_every_seed_keeps_p5(text: &str, create_report: impl Fn(&Scenario) -> Report + Sync) {
+fn assert_no_seed_misses(text: &str, create_report: impl Fn(&Scenario) -> Report + Sync) {
     let scenario = Scenario::parse(text).unwrap();
-    let sweep = Sweep::run(&scenario, SEED_COUNT, |scenario| {
-        let report = create_report(scenario);
-        assert!(report.list_violations().iter().all(|violation| violation.starts_with("P5")), "{report}");
-        report
-    });
-    assert!(sweep.bounds.iter().all(|bound| bound.is_met), "{sweep}");
-    for seed in scenario.seed..scenario.seed + MAX_SEARCHED_SEED_COUNT {
-        let violations = create_report(&Scenario { seed, ..scenario.clone() }).list_violations();
-        assert!(violations.iter().all(|violation| violation.starts_with("P5")), "{violations:?}");
-        assert!(violations.is_empty(), "P5 is missed on seed {seed}: {violations:?}");
+    assert_seeds_pass(&scenario, SEED_COUNT, &create_report);
+    let find_miss = |seed| create_report(&Scenario { seed, ..scenario.clone() }).take_partial_miss();
+    let seeds = (SEED_COUNT as u64..MAX_SEARCHED_SEED_COUNT).into_par_iter().map(|index| scenario.seed + index);
+    if let Some(details) = seeds.find_map_any(find_miss) {
+        panic!("P5 is missed in part: {details}");
+    }
+}
+
+/// For a test that is expected to fail. Searches `seed_count` seeds in parallel, and panics at one that misses a bound.
+#[track_caller]
+fn assert_no_seed_misses_a_bound(text: &str, seed_count: u64) {
+    let scenario = Scenario::parse(text).unwrap();
+    let find_miss = |seed| {
+        let report = simulate_judged(&Scenario { seed, ..scenario.clone() }, &FaultConfig::default());
+        report.expectations.iter().find(|bound| !bound.is_met).map(|bound| format!("seed {seed}: {bound}"))
+    };
+    if let Some(details) = (scenario.seed..scenario.seed + seed_count).into_par_iter().find_map_any(find_miss) {
+        panic!("a bound is missed on {details}");
     }
 }

@@ -27,21 +27,30 @@ fn a_first_picture_costs_no_audio_on_a_link_below_the_video_rate() {
     assert_sweep_passes(&text, &FaultConfig::default());
 }
 
+const POLICER_KEYS: &str = "bandwidth_kbps = 1500, queue = 'policer', bucket_bytes = 64000";
+
+fn create_uplink_text(uplink_keys: &str) -> String {
+    format!(
+        "name = 'uplink'\nseed = 1\nduration_s = 20\ncluster = {{ relay_count = 2, roster_count = 1 }}
+        media.m = {{ audio_kbps = 32, video_kbps = 1900, keyframe_interval_s = 1.0 }}
+        link.l = {{ rtt_ms = 20 }}\nlink.uplink = {{ rtt_ms = 40, {uplink_keys} }}
+        network = {{ backbone = 'l', publisher = 'uplink', clients = {{ l = 1 }} }}
+        broadcast = [{{ name = 'b', media = 'm', ramp_s = 0.1, viewer_count = 1 }}]
+        expect = {{ 'viewers.audio.all.delivered_percent' = {{ min = 99.9 }} }}"
+    )
+}
+
 #[test]
 fn publisher_loses_no_audio_behind_a_long_queue_or_a_policer_below_the_video_rate() {
-    for uplink_keys in
-        ["bandwidth_kbps = 500, queue_ms = 2000", "bandwidth_kbps = 1500, queue = 'policer', bucket_bytes = 64000"]
-    {
-        let text = format!(
-            "name = 'uplink'\nseed = 1\nduration_s = 20\ncluster = {{ relay_count = 2, roster_count = 1 }}
-            media.m = {{ audio_kbps = 32, video_kbps = 1900, keyframe_interval_s = 1.0 }}
-            link.l = {{ rtt_ms = 20 }}\nlink.uplink = {{ rtt_ms = 40, {uplink_keys} }}
-            network = {{ backbone = 'l', publisher = 'uplink', clients = {{ l = 1 }} }}
-            broadcast = [{{ name = 'b', media = 'm', ramp_s = 0.1, viewer_count = 1 }}]
-            expect = {{ 'viewers.audio.all.delivered_percent' = {{ min = 99.9 }} }}"
-        );
-        assert_sweep_passes(&text, &FaultConfig::default());
+    for uplink_keys in ["bandwidth_kbps = 500, queue_ms = 2000", POLICER_KEYS] {
+        assert_sweep_passes(&create_uplink_text(uplink_keys), &FaultConfig::default());
     }
+}
+
+#[test]
+#[should_panic(expected = "a bound is missed")]
+fn publisher_loses_no_audio_behind_a_policer_on_any_seed() {
+    crate::assert_no_seed_misses_a_bound(&create_uplink_text(POLICER_KEYS), crate::MAX_SEARCHED_SEED_COUNT);
 }
 
 #[test]

@@ -142,11 +142,11 @@ fn joiner_on_a_narrow_or_distant_link_gets_its_first_bundle_in_time() {
 /// Plays `broadcast` for `duration_ms`, while its server limits the video to `rate`.
 fn play_limited(broadcast: &mut Broadcast, rate: f64, duration_ms: u64) -> Vec<Accepted> {
     let limit = VideoLimit { rate, lowest_rate: rate, is_urgent: false, skips_backlog: false };
-    let play_update = |_| {
+    let play_update = |start_ms: u64| {
         broadcast.pair.server.set_video_limit(broadcast.pair.now.instant, Some(limit));
-        broadcast.play(250)
+        broadcast.play((duration_ms - start_ms).min(250))
     };
-    (0..duration_ms / 250).flat_map(play_update).collect()
+    (0..duration_ms).step_by(250).flat_map(play_update).collect()
 }
 
 #[test]
@@ -157,7 +157,7 @@ fn viewer_that_resumes_at_a_saturated_worker_gets_audio_at_once_and_video_at_a_l
         let Broadcast { pair, fanout, last_accepted, .. } = &mut broadcast;
         let request = RenditionRequest { current: 1, ..RenditionRequest::default() };
         fanout.subscribe_viewer(pair.now.instant, pair.server_link, Start::After(*last_accepted), request);
-        let mut accepted = play_limited(&mut broadcast, rate, 500);
+        let mut accepted = play_limited(&mut broadcast, rate, 400);
         assert_eq!(accepted.last().unwrap().video.is_some(), expects_video);
         accepted.extend(play_limited(&mut broadcast, 1e6, 6000));
         assert!(accepted.last().unwrap().video.is_some());

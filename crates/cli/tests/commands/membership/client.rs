@@ -100,11 +100,16 @@ pub fn post_json(port: u16, operation: &str, body: &Value) -> io::Result<(u16, V
     Ok((code, serde_json::from_str(&body)?))
 }
 
-/// Returns whether `link` plays, or is refused as removed, once a removal has had the 3 s of P3. A publisher must be live.
-pub fn is_link_admitted(workspace: &Workspace, link: &str) -> bool {
+/// Returns whether `link` plays, or is refused as removed. A publisher must be live.
+pub fn is_link_admitted_now(workspace: &Workspace, link: &str) -> bool {
     workspace.write_file("member.link", link);
+    crate::recovery::is_ticket_admitted(workspace, "member.link --manifest manifest")
+}
+
+/// Like [`is_link_admitted_now`], once a removal has had the 3 s of P3.
+pub fn is_link_admitted(workspace: &Workspace, link: &str) -> bool {
     let lockout_time = std::time::Instant::now() + std::time::Duration::from_secs(3);
-    let is_admitted = || crate::recovery::is_ticket_admitted(workspace, "member.link --manifest manifest");
+    let is_admitted = || is_link_admitted_now(workspace, link);
     is_admitted() && {
         std::thread::sleep(lockout_time.saturating_duration_since(std::time::Instant::now()));
         is_admitted()

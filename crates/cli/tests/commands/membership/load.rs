@@ -10,7 +10,7 @@ use blindrelay_client::store::{ManifestFile, Record, ShortTicket};
 use blindrelay_proto::Entropy;
 use serde_json::{Value, json};
 
-use super::client::{Instance, connect_admin, extract_link, is_link_admitted, post_json, start_cluster};
+use super::client::{Instance, connect_admin, extract_link, is_link_admitted_now, post_json, start_cluster};
 use crate::support::{Cluster, TIMEOUT};
 
 const FAULT_INTERVAL: Duration = Duration::from_secs(3);
@@ -127,7 +127,8 @@ fn check_links(cluster: &Cluster, expectations: &[(&str, bool)]) {
         println!("{} links with must_play = {must_play}", links.len());
         assert!(!links.is_empty(), "the record has no link with must_play = {must_play}");
         for (link, _) in links.iter().step_by(links.len().div_ceil(PLAYBACK_COUNT)) {
-            assert_eq!(is_link_admitted(cluster, link), must_play);
+            // The publisher has started after every removal, so none needs time to reach it.
+            assert_eq!(is_link_admitted_now(cluster, link), must_play);
         }
     }
 }
