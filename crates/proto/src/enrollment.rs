@@ -10,10 +10,8 @@ use crate::credential::{Credential, Delegable, Delegated, Role};
 use crate::endpoint::{Contact, Reachable};
 use crate::id::truncate;
 use crate::identity::VerifyingKey;
-use crate::manifest::RelayEntry;
+use crate::manifest::{Manifest, RelayEntry};
 use crate::signed::Signable;
-use crate::time::UnixTime;
-use crate::trust::Trust;
 
 /// The most enrolled relays of an organization, under all its credentials.
 pub const MAX_ENROLLED_RELAY_COUNT: u16 = 1000;
@@ -70,17 +68,17 @@ impl EnrolledRelays {
         self.0.iter().find(|record| record.relay().signing_key == *signing_key)
     }
 
-    /// Takes those of `candidates` that are valid under `trust` at `wall`, collide with no earlier one, and are within
-    /// their credential's count.
+    /// Takes those of `candidates` that are valid, collide with no earlier one or node of `manifest`, and are within
+    /// their credential's count. The second argument of `is_valid` says whether `self` holds the record already.
     pub(crate) fn select(
-        trust: &Trust,
+        &self,
+        manifest: Option<&Manifest>,
         candidates: impl IntoIterator<Item = Delegated<Enrollment>>,
-        wall: UnixTime,
+        is_valid: impl Fn(&Delegated<Enrollment>, bool) -> bool,
     ) -> Self {
-        let verified: BTreeMap<_, _> =
-            trust.enrolled_relays().0.iter().map(|record| (record.relay().signing_key, record)).collect();
+        let verified: BTreeMap<_, _> = self.0.iter().map(|record| (record.relay().signing_key, record)).collect();
         let mut taken = TakenNames::default();
-        if let Some(manifest) = trust.manifest() {
+        if let Some(manifest) = manifest {
             manifest.relays.iter().for_each(|relay| taken.insert(relay, relay.signing_key));
             manifest.roster.iter().chain(&manifest.distributors).for_each(|node| taken.insert(node, node.signing_key));
         }
@@ -89,10 +87,7 @@ impl EnrolledRelays {
             let (relay, credential) = (record.relay(), record.credential.get_unverified());
             let Role::Enrollment { max_relay_count } = credential.role else { return false };
             let relay_count = relay_counts.entry(credential.identity.signing).or_insert(0);
-            let is_valid = || match verified.get(&relay.signing_key) == Some(&record) {
-                true => trust.verify_credential(&record.credential, wall).is_ok(),
-                false => trust.verify(record, wall).is_ok(),
-            };
+            let is_valid = || is_valid(record, verified.get(&relay.signing_key) == Some(&record));
             let is_accepted = *relay_count < max_relay_count && !taken.collides_with(relay) && is_valid();
             if is_accepted {
                 *relay_count += 1;
@@ -134,6 +129,7 @@ impl TakenNames {
 mod tests {
     use super::*;
     use crate::{Entropy, ExchangeKey, Identity, Manifest, NodeEndpoint, Signed, Signer};
+    use crate::{Trust, UnixTime};
 
     const WALL: UnixTime = UnixTime(100);
     const EXPIRY: UnixTime = UnixTime(200);

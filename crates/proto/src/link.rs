@@ -3,16 +3,18 @@
 //! A fragment is a marker and, in unpadded Base64url, the postcard body, zeros up to a multiple of three bytes in all, and
 //! a checksum. A ticket's leaves out its issuer's credential, which the manifest holds encrypted, and the relays.
 
-use blindrelay_crypto::{AesGcmSivKey, NONCE_LENGTH};
+use std::str::FromStr;
+
 use data_encoding::BASE64URL_NOPAD;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use crate::codec::{decode, decode_prefix, encode};
+use crate::codec::{decode_prefix, encode};
 use crate::id::{hash_parts, truncate};
 use crate::identity::{ShortSeed, derive_secret};
-use crate::text::FormatError;
+use crate::issuer_record::{IssuerKey, IssuerRecord, compute_issuer_key};
+use crate::text::{FormatError, Kind, Protection, TextRecord};
 use crate::{
     Bootstrap, ChannelSecret, Contact, Credential, Delegated, Entropy, Identity, Invite, InviteId, Pass, Serial,
     Signature, Signed, StoredChannelSecret, StreamId, SubscriberId, Ticket, TicketFile, Trust, UnixTime, VerifyingKey,
@@ -27,42 +29,18 @@ const MAX_FRAGMENT_LENGTH: usize = 1024;
 /// Both parties of a call start at this many relays, and any of them supplies the others.
 const INVITE_RELAY_COUNT: usize = 2;
 
-/// Finds and opens an [`IssuerRecord`]. It is a hash of the credential, so only who has seen a ticket knows it.
-type IssuerKey = [u8; 12];
+/// Reads a record in the text encoding, or a link in the short form if that is complete in itself.
+impl FromStr for TextRecord {
+    type Err = FormatError;
 
-/// The credential of an administrator or membership service, as a manifest holds it.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct IssuerRecord {
-    /// The credential's expiry, after which manifests leave the record out.
-    pub expiry: UnixTime,
-    #[serde(with = "serde_bytes")]
-    ciphertext: Vec<u8>,
-}
-
-fn compute_issuer_key(credential: &Signed<Credential>) -> IssuerKey {
-    truncate(&hash_parts("blindrelay issuer key", &[&encode(credential)]))
-}
-
-/// Each key encrypts one message.
-fn create_issuer_cipher(key: &IssuerKey) -> AesGcmSivKey {
-    AesGcmSivKey::new(&*derive_secret::<32>(key, "blindrelay issuer record"))
-}
-
-impl IssuerRecord {
-    /// Encrypts `credential` under the key that the links of its tickets hold.
-    pub fn seal(credential: &Signed<Credential>) -> Self {
-        let mut ciphertext = encode(credential);
-        let tag = create_issuer_cipher(&compute_issuer_key(credential)).seal_in_place(
-            [0; NONCE_LENGTH],
-            &[],
-            &mut ciphertext,
-        );
-        ciphertext.extend(tag);
-        Self { expiry: credential.get_unverified().expiry, ciphertext }
-    }
-
-    fn open(mut self, key: &IssuerKey) -> Option<Signed<Credential>> {
-        decode(create_issuer_cipher(key).open_in_place([0; NONCE_LENGTH], &[], &mut self.ciphertext).ok()?).ok()
+    fn from_str(text: &str) -> Result<Self, FormatError> {
+        if let Some(record) = Self::find_in(text)? {
+            return Ok(record);
+        }
+        match Invite::parse_fragment(text) {
+            Err(FormatError::Missing) => ShortTicket::parse(text).and(Err(FormatError::ManifestRequired)),
+            invite => Ok(Self::new(Kind::Invite, Protection::None, encode(&invite?))),
+        }
     }
 }
 

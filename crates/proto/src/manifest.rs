@@ -7,7 +7,7 @@ use crate::codec::{decode, encode};
 use crate::endpoint::{Contact, HostName, NodeEndpoint, implement_reachable};
 use crate::id::{StreamId, hash_parts, truncate};
 use crate::identity::{Identity, VerifyingKey};
-use crate::link::IssuerRecord;
+use crate::issuer_record::IssuerRecord;
 use crate::signed::{Extension, Signable, Signed};
 use crate::time::UnixTime;
 

@@ -3,17 +3,14 @@
 //! The Base32 part (RFC 4648, lower case, no padding) holds the postcard body and a checksum. The encoding uses only
 //! letters, digits and hyphens, so a parser can discard every other character that mail or chat software inserts.
 
-use std::str::FromStr;
 use std::sync::LazyLock;
 
 use data_encoding::{Encoding, Specification};
 use strum::IntoEnumIterator;
 use zeroize::Zeroizing;
 
-use crate::access::Invite;
-use crate::codec::{DecodeError, encode};
+use crate::codec::DecodeError;
 use crate::id::{hash_parts, truncate};
-use crate::link::ShortTicket;
 
 const PREFIX: &str = "blindrelay-";
 const TERMINATOR: &str = "-end";
@@ -46,7 +43,7 @@ pub enum Kind {
     Ticket,
     /// A [`TicketFile`](crate::TicketFile) without a secret, in format version 1. It is read and never written.
     KeylessTicket,
-    /// An [`Invite`].
+    /// An [`Invite`](crate::Invite).
     Invite,
     /// The credentials that an organization has issued.
     CredentialList,
@@ -110,7 +107,7 @@ pub enum FormatError {
     /// The record is a sealed list or a ticket without a secret, and the caller gave another key.
     #[error("the record was made for another key or credential")]
     KeyIncorrect,
-    /// The text is a link that only [`ShortTicket`] reads.
+    /// The text is a link that only [`ShortTicket`](crate::link::ShortTicket) reads.
     #[error("the text is a short link, which opens only together with the manifest")]
     ManifestRequired,
 }
@@ -199,12 +196,9 @@ impl TextRecord {
         let record = Self { kind, version, protection, body };
         if checksum == record.compute_checksum() { Ok(record) } else { Err(FormatError::Checksum) }
     }
-}
 
-impl FromStr for TextRecord {
-    type Err = FormatError;
-
-    fn from_str(text: &str) -> Result<Self, FormatError> {
+    /// Returns the record in `text`, or `None` if it has no header. `FromStr` also reads the short form of a link.
+    pub(crate) fn find_in(text: &str) -> Result<Option<Self>, FormatError> {
         let mut compact = Zeroizing::new(String::with_capacity(text.len()));
         compact.extend(text.chars().filter_map(|character| match character {
             '-' | '0'..='9' | 'a'..='z' | 'A'..='Z' => Some(character.to_ascii_lowercase()),
@@ -214,16 +208,8 @@ impl FromStr for TextRecord {
             .match_indices(PREFIX)
             .filter_map(|(index, _)| parse_header(&compact[index + PREFIX.len()..]))
             .map(|(kind, version, rest)| Self::parse_body(kind, version, rest));
-        let Some(first) = records.next().transpose()? else { return parse_link(text) };
-        if records.all(|other| other.as_ref() == Ok(&first)) { Ok(first) } else { Err(FormatError::Multiple) }
-    }
-}
-
-/// Returns the record of a link in the short form, if that is complete in itself.
-fn parse_link(text: &str) -> Result<TextRecord, FormatError> {
-    match Invite::parse_fragment(text) {
-        Err(FormatError::Missing) => ShortTicket::parse(text).and(Err(FormatError::ManifestRequired)),
-        invite => Ok(TextRecord::new(Kind::Invite, Protection::None, encode(&invite?))),
+        let Some(first) = records.next().transpose()? else { return Ok(None) };
+        if records.all(|other| other.as_ref() == Ok(&first)) { Ok(Some(first)) } else { Err(FormatError::Multiple) }
     }
 }
 

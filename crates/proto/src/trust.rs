@@ -191,7 +191,11 @@ impl Trust {
         records: impl IntoIterator<Item = Delegated<Enrollment>>,
         wall: UnixTime,
     ) -> bool {
-        let selected = EnrolledRelays::select(self, records, wall);
+        let is_valid = |record: &Delegated<Enrollment>, is_verified| match is_verified {
+            true => self.verify_credential(&record.credential, wall).is_ok(),
+            false => self.verify(record, wall).is_ok(),
+        };
+        let selected = self.enrolled_relays.select(self.manifest(), records, is_valid);
         let has_changed = selected != self.enrolled_relays;
         if has_changed {
             self.enrolled_relays = selected;

@@ -32,7 +32,8 @@ use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
 
 pub use access::{create_invite, format_invite_link, format_link, format_ticket_link};
-pub use blindrelay_proto::link::{IssuerRecord, ShortTicket, TicketShortener};
+pub use blindrelay_proto::IssuerRecord;
+pub use blindrelay_proto::link::{ShortTicket, TicketShortener};
 pub use blindrelay_proto::record_cipher::ListKey;
 pub use blindrelay_proto::text::{FormatError, Kind};
 pub use blindrelay_proto::{InviteEntry, StoredChannelSecret, TicketFile, create_invite_in_zone};
