@@ -39,6 +39,7 @@ pub(crate) fn send_ordered_message(endpoint: &mut Endpoint, link: LinkId, messag
     endpoint.send_message(link, Flow::Control, encode(message).into());
 }
 
+#[allow(clippy::large_enum_variant, reason = "it is never stored, and a box would allocate for each probe")]
 pub(crate) enum LinkEvent {
     /// The node in this slot has accepted a new link. Requests on earlier links may be lost.
     Connected(usize),

@@ -443,6 +443,8 @@ pub struct PublisherStatus {
     pub view_age: Option<Duration>,
     /// The time that the publisher had been without an input frame at that probe, if it ever had one.
     pub input_idle: Option<Duration>,
+    /// Whether the publisher was registered, and had a relay and the roster's replies at that probe.
+    pub is_ready: bool,
 }
 
 /// What a node reports about itself.
@@ -512,7 +514,7 @@ pub enum Request {
     Restore { nonce: u64, receipts: Vec<Receipt> },
     /// A key distributor's probe. Only `nonce`, `manifest` and `page` of the reply are set.
     Observe { channel: StreamId, nonce: u64, feed: FeedRequest },
-    /// The publisher of `incarnation` has ended, so test data may replace it. It has no reply.
+    /// The publisher of `incarnation` has ended, so it is not running, and test data may replace it. It has no reply.
     End { incarnation: IncarnationRank },
 }
 

@@ -26,6 +26,8 @@ struct ChannelPresence {
     registered: Option<IncarnationRank>,
     /// The latest heartbeat of a registered publisher that was not superseded.
     heartbeat: Option<(Instant, Heartbeat)>,
+    /// Whether its probe stated that the publisher is ready.
+    is_ready: bool,
     /// Whether the registered publisher has said that it sends test data.
     is_test_data: bool,
     /// The highest incarnation that has stated its end. Any other may only be cut off, however long it is silent.
@@ -133,7 +135,7 @@ impl Presence {
             if rank <= highest {
                 presence.registered = rank;
             }
-            presence.heartbeat = Some((now, heartbeat));
+            (presence.heartbeat, presence.is_ready) = (Some((now, heartbeat)), request.is_ready);
             (presence.is_test_data, presence.running_expiry) = (request.is_test_data, now + VACANCY_TIMEOUT);
             if request.is_ready {
                 (presence.silence, presence.ready_time) = (Duration::ZERO, Some(now));
@@ -169,15 +171,16 @@ impl Presence {
         Occupancy { is_vacant, has_media, is_superseded: false }
     }
 
-    /// Describes the registered publisher, unless it is silent and another one tries to register.
+    /// Describes the registered publisher, unless it has ended, or is silent and another one tries to register.
     pub fn get_status(&self, now: Instant, channel: &StreamId) -> Option<PublisherStatus> {
         let presence = self.channels.get(channel)?;
         if let Some(time) = presence.unregistered_time
             && presence.heartbeat.is_none_or(|(heartbeat_time, _)| time > heartbeat_time + VACANCY_TIMEOUT)
         {
-            return Some(PublisherStatus { silence: now - time, view_age: None, input_idle: None });
+            return Some(PublisherStatus { silence: now - time, view_age: None, input_idle: None, is_ready: false });
         }
-        let (time, Heartbeat { view_age, input_idle, .. }) = presence.heartbeat?;
-        Some(PublisherStatus { silence: now - time, view_age, input_idle })
+        let (time, Heartbeat { incarnation, view_age, input_idle, .. }) = presence.heartbeat?;
+        let status = PublisherStatus { silence: now - time, view_age, input_idle, is_ready: presence.is_ready };
+        (presence.ended != Some(incarnation)).then_some(status)
     }
 }

@@ -341,7 +341,7 @@ impl RosterWatcher {
 
     /// Tells the nodes that the publisher has ended, and then does as [`close`](Self::close).
     pub fn close_after_end(&mut self, endpoint: &mut Endpoint) {
-        if let Some(incarnation) = self.registration.get_incarnation().filter(|_| !self.registration.is_test_data) {
+        if let Some(incarnation) = self.registration.get_incarnation() {
             self.links.broadcast_request(endpoint, &Request::End { incarnation: incarnation.into() });
         }
         self.close(endpoint);

@@ -79,7 +79,7 @@ impl ChannelState {
             Self::Paused => "paused (no majority of the roster answers the publisher)",
             Self::NoRelay => "without a relay (the publisher runs, but no relay gets its stream)",
             Self::Offline => "offline",
-            Self::Unknown => "in an unknown state (relays had recent frames, but no roster node reports the publisher)",
+            Self::Unknown => "in an unknown state (the nodes that can tell do not answer)",
         }
     }
 }
@@ -88,7 +88,8 @@ impl ChannelState {
 struct ChannelReport {
     name: String,
     state: ChannelState,
-    viewer_count: u64,
+    /// `None` if no relay answers.
+    viewer_count: Option<u64>,
     /// `None` without a roster majority, because the local list lacks the changes of other directories.
     subscriber_count: Option<usize>,
 }
@@ -132,8 +133,9 @@ pub async fn show_status(context: &Context, options: StatusOptions) -> Result<()
     }
     let failed_site = sites.iter().find(|site| site.state != SiteState::Current);
     if let Some(ChannelReport { name, state, viewer_count, subscriber_count }) = &channel {
-        text +=
-            &format!("\n\nChannel {name} is {}: {}", state.describe(), format_count(*viewer_count as usize, "viewer"));
+        let viewers =
+            viewer_count.map_or("no count of viewers".to_owned(), |count| format_count(count as usize, "viewer"));
+        text += &format!("\n\nChannel {name} is {}: {viewers}", state.describe());
         text.extend(subscriber_count.map(|count| format!(", {}", format_count(count, "subscriber"))));
         text.push('.');
     }
@@ -230,7 +232,8 @@ fn has_roster_majority(status: &ClusterStatus) -> bool {
 async fn create_channel_report(session: &AdminSession, name: String, status: &ClusterStatus) -> Result<ChannelReport> {
     let relays = Vec::from_iter(iterate_listed_relays(status).filter_map(|relay| relay.status));
     let publishers = Vec::from_iter(status.roster.iter().filter_map(|node| node.status?.publisher));
-    let state = get_channel_state(&relays, &publishers, has_roster_majority(status));
+    let has_all_relays = relays.len() == iterate_listed_relays(status).count();
+    let state = get_channel_state(&relays, has_all_relays, &publishers, has_roster_majority(status));
     let holders = match has_roster_majority(status) {
         true => session.admin.list_holders(session.admin.get_channel(&name)).await.ok(),
         false => None,
@@ -249,11 +252,16 @@ async fn create_channel_report(session: &AdminSession, name: String, status: &Cl
             list.map(|list| list.entries.values().filter(|entry| !entry.is_removed).count())
         }
     };
-    let viewer_count = RelayReport::count_viewers(&status.relays);
+    let viewer_count = (!relays.is_empty()).then(|| RelayReport::count_viewers(&status.relays));
     Ok(ChannelReport { name, state, viewer_count, subscriber_count })
 }
 
-fn get_channel_state(relays: &[RelayStatus], publishers: &[PublisherStatus], has_majority: bool) -> ChannelState {
+fn get_channel_state(
+    relays: &[RelayStatus],
+    has_all_relays: bool,
+    publishers: &[PublisherStatus],
+    has_majority: bool,
+) -> ChannelState {
     let is_recent = |age_ms: Option<u64>| age_ms.is_some_and(|age_ms| Duration::from_millis(age_ms) < MAX_ACTIVITY_AGE);
     let mut ingest_relays = relays.iter().filter(|relay| relay.has_publisher);
     let has_relay = ingest_relays.clone().next().is_some();
@@ -279,6 +287,9 @@ fn get_channel_state(relays: &[RelayStatus], publishers: &[PublisherStatus], has
             None if !has_majority => ChannelState::Unknown,
             _ => ChannelState::Live,
         }
+    } else if !has_heartbeats && !has_all_relays && publisher.is_some_and(|publisher| publisher.is_ready) {
+        // The publisher's relay may be one that only this command does not reach.
+        ChannelState::Unknown
     } else if has_current_view == Some(true) {
         if has_heartbeats { ChannelState::Idle } else { ChannelState::NoRelay }
     } else if publisher.is_some() && !has_relay && has_majority {
@@ -382,9 +393,24 @@ fn recent_frames_make_a_channel_live_only_while_its_publisher_can_seal_more() {
         (None, false, ChannelState::Unknown),
     ] {
         let view_age = view_age_ms.map(Duration::from_millis);
-        let publisher =
-            view_age.map(|_| PublisherStatus { silence: Duration::ZERO, view_age, input_idle: Some(Duration::ZERO) });
-        let state = get_channel_state(&relays, publisher.as_slice(), has_majority);
+        let publisher = view_age.map(|_| PublisherStatus {
+            silence: Duration::ZERO,
+            view_age,
+            input_idle: Some(Duration::ZERO),
+            is_ready: true,
+        });
+        let state = get_channel_state(&relays, true, publisher.as_slice(), has_majority);
         assert_eq!(state, expected, "view_age = {view_age:?}, has_majority = {has_majority}");
+    }
+}
+
+#[test]
+fn relay_that_does_not_answer_is_not_blamed_on_a_ready_publisher() {
+    let age = Some(Duration::ZERO);
+    for (is_ready, expected) in [(true, ChannelState::Unknown), (false, ChannelState::NoRelay)] {
+        let publisher = PublisherStatus { silence: Duration::ZERO, view_age: age, input_idle: age, is_ready };
+        for relays in [&[][..], &[RelayStatus::default()]] {
+            assert_eq!(get_channel_state(relays, false, &[publisher], true), expected);
+        }
     }
 }

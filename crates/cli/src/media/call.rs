@@ -495,7 +495,9 @@ impl Client for Party {
 
     async fn wait_for_delivery(&self) {
         // `get_unconfirmed_frames` reports a failure, unless the receipts still arrive during the hang-up.
-        let _ = self.call.wait_for_receipts().await;
+        if self.call.wait_for_receipts().await.is_ok() {
+            self.chat.wait_for_items().await;
+        }
         self.chat.wait_for_lines().await;
     }
 

@@ -2,7 +2,9 @@
 
 use std::cell::{Cell, RefCell};
 use std::future::pending;
-use std::path::PathBuf;
+use std::io::ErrorKind;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -14,13 +16,15 @@ use clap::Args;
 use serde_json::json;
 use tokio::sync::{mpsc, watch};
 
-use super::line_input::{check_line_input, spawn_line_reader};
+use super::line_input::{check_line_input, spawn_tagged_line_reader};
 use crate::failure::failure;
 use crate::output::{Output, format_count};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 /// As long as a file waits for a receipt.
 const LINE_TIMEOUT: Duration = Duration::from_secs(20);
+/// The lines that await their confirmation at once. A chat allows twice as many texts.
+const MAX_UNCONFIRMED_LINE_COUNT: usize = 128;
 
 #[derive(Args)]
 #[cfg_attr(test, derive(Default))]
@@ -35,7 +39,7 @@ pub struct ChatOptions {
     /// Send each line that comes from FILE during a call, such as a named pipe or another terminal
     #[arg(long, value_name = "FILE")]
     text_input: Option<PathBuf>,
-    /// Store the other party's files in DIRECTORY [default: decline them]
+    /// Store the other party's files in DIRECTORY, which is created if it is missing [default: decline them]
     #[arg(long, value_name = "DIRECTORY")]
     save_files: Option<PathBuf>,
 }
@@ -55,7 +59,8 @@ pub struct ChatSession {
     current: watch::Sender<Option<CallChat>>,
     /// The first text or file of the flags that is not confirmed, and why.
     failure: RefCell<Option<String>>,
-    /// The lines of `--text-input` that were read during a call: those in progress, and those that have failed.
+    is_sending_items: watch::Sender<bool>,
+    /// The lines of `--text-input` that were read: those in progress, and those that have failed.
     pending_line_count: watch::Sender<usize>,
     failed_line_count: Cell<usize>,
 }
@@ -70,10 +75,7 @@ impl ChatSession {
             check_file(path).map_err(|error| failure!(InvalidInput, "--send-file {path:?}: {error}"))?;
         }
         options.text_input.iter().try_for_each(|path| check_line_input("--text-input", path))?;
-        if let Some(directory) = &options.save_files {
-            StagedFile::new(&directory.join("file"))
-                .map_err(|error| failure!(InvalidInput, "--save-files: {error}"))?;
-        }
+        options.save_files.as_deref().map_or(Ok(()), prepare_directory)?;
         let has_items = options.send_text.len() + options.send_file.len() > 0;
         let failure = RefCell::new(has_items.then(|| "the text or the files were not confirmed".to_owned()));
         Ok(Self {
@@ -81,6 +83,7 @@ impl ChatSession {
             output,
             current: watch::Sender::new(None),
             failure,
+            is_sending_items: watch::Sender::new(false),
             pending_line_count: watch::Sender::new(0),
             failed_line_count: Cell::new(0),
         })
@@ -112,6 +115,7 @@ impl ChatSession {
     pub async fn send_items(&self) {
         let chat = self.current.subscribe().wait_for(Option::is_some).await.ok().and_then(|chat| chat.clone());
         let Some(chat) = chat else { return };
+        self.is_sending_items.send_replace(true);
         let send_all = async {
             for text in &self.options.send_text {
                 self.report_delivery("the text", chat.send_text(text).await)?;
@@ -122,30 +126,52 @@ impl ChatSession {
             Ok(())
         };
         self.failure.replace(send_all.await.err());
+        self.is_sending_items.send_replace(false);
     }
 
     /// Sends the lines of `--text-input`. It never returns.
     pub async fn send_lines(&self) {
         let Some(path) = self.options.text_input.clone() else { return pending().await };
-        let (sender, mut lines) = mpsc::unbounded_channel();
+        let (line_sender, mut lines) = mpsc::unbounded_channel();
         let (current, output, pending_count) = (self.current.subscribe(), self.output, self.pending_line_count.clone());
-        // A line belongs to the call during which it was read, and never to a later one.
-        spawn_line_reader(output, "--text-input", path, move |line| match current.borrow().clone() {
-            _ if line.is_empty() => {}
-            Some(chat) => {
+        // A line belongs to the call during which its first byte was read, and never to a later one.
+        let get_chat = move || current.borrow().clone();
+        spawn_tagged_line_reader(output, "--text-input", path, get_chat, move |chat, line| {
+            if !line.is_empty() {
                 pending_count.send_modify(|count| *count += 1);
-                let _ = sender.send((line, chat));
+                let _ = line_sender.send((line, chat));
             }
-            None => output.print_warning("a line of --text-input was dropped, because no call is connected"),
         });
-        while let Some((line, chat)) = lines.recv().await {
-            if let Err(message) = self.report_delivery("the text", chat.send_text(line).await) {
-                self.failed_line_count.update(|count| count + 1);
-                self.output.print_warning(message);
+        let (delivery_sender, mut deliveries) = mpsc::channel(MAX_UNCONFIRMED_LINE_COUNT);
+        let queue_lines = async {
+            while let Some((line, chat)) = lines.recv().await {
+                match chat {
+                    Some(chat) => drop(delivery_sender.send(chat.queue_text(line).await).await),
+                    None => {
+                        self.settle_line(Err("a line of --text-input was dropped, because no call is connected".into()))
+                    }
+                }
             }
-            self.pending_line_count.send_modify(|count| *count -= 1);
+        };
+        let settle_lines = async {
+            while let Some(delivery) = deliveries.recv().await {
+                self.settle_line(self.report_delivery("the text", delivery.await));
+            }
+        };
+        tokio::join!(queue_lines, settle_lines, pending::<()>());
+    }
+
+    fn settle_line(&self, result: Result<(), String>) {
+        if let Err(message) = result {
+            self.failed_line_count.update(|count| count + 1);
+            self.output.print_warning(message);
         }
-        pending().await
+        self.pending_line_count.send_modify(|count| *count -= 1);
+    }
+
+    /// Waits until the texts and files of the flags, if they are under way, are confirmed or one has failed.
+    pub async fn wait_for_items(&self) {
+        let _ = self.is_sending_items.subscribe().wait_for(|is_sending| !is_sending).await;
     }
 
     /// Waits until each line of `--text-input` that has been read is confirmed or has failed, or none is for `LINE_TIMEOUT`.
@@ -162,7 +188,7 @@ impl ChatSession {
         }
     }
 
-    /// Fails unless all texts and files of the flags, and all lines that were read during a call, are confirmed.
+    /// Fails unless all texts and files of the flags, and all lines that were read, are confirmed.
     pub fn check_delivery(&self) -> Result<()> {
         self.failure.take().map_or(Ok(()), |message| Err(failure!(Unavailable, "{message}")))?;
         match self.failed_line_count.get() + *self.pending_line_count.borrow() {
@@ -176,6 +202,18 @@ impl ChatSession {
         self.output
             .print_notice(json!({ "event": "delivered", "item": subject }), format_args!("delivered: {subject}"));
         Ok(())
+    }
+}
+
+/// Creates the directory of `--save-files` unless it exists, and checks that it takes files.
+fn prepare_directory(directory: &Path) -> Result<()> {
+    match std::fs::DirBuilder::new().mode(0o700).create(directory) {
+        Err(error) if error.kind() != ErrorKind::AlreadyExists => {
+            Err(failure!(InvalidInput, "--save-files: cannot create {directory:?}: {error}"))
+        }
+        _ => StagedFile::new(&directory.join("file"))
+            .map(drop)
+            .map_err(|error| failure!(InvalidInput, "--save-files: {error}")),
     }
 }
 

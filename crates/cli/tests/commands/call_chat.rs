@@ -38,8 +38,9 @@ fn declined_or_unusable_file_is_a_failure() {
     std::fs::File::create(cluster.get_path("files/large")).unwrap().set_len((1 << 30) + 1).unwrap();
     for (flags, cause) in [
         ("--send-file files/large", "larger than 1 GiB"),
+        ("--send-file /proc/version", "longer than its stated length"),
         ("--send-file missing", "cannot read it"),
-        ("--save-files missing", "--save-files"),
+        ("--save-files missing/inbox", "--save-files"),
         ("--text-input memo.pdf", "not a pipe"),
     ] {
         cluster.assert_failure(&format!("call dial source.invite {flags}"), 2, cause);
@@ -47,19 +48,23 @@ fn declined_or_unusable_file_is_a_failure() {
 }
 
 #[test]
-fn line_from_before_the_call_is_not_sent() {
+fn line_that_starts_before_the_call_is_not_sent_and_is_a_failure() {
     let cluster = Cluster::start(1, 1);
     cluster.run_command("invite create source --output source.invite");
     nix::unistd::mkfifo(&cluster.get_path("lines"), nix::sys::stat::Mode::S_IRWXU).unwrap();
-    let listener = cluster.spawn_process("call listen --text-input lines");
+    let mut listener = cluster.spawn_process("call listen --text-input lines");
     let mut pipe = std::fs::File::options().write(true).open(cluster.get_path("lines")).unwrap();
-    writeln!(pipe, "early").unwrap();
+    pipe.write_all(b"early\nearly start").unwrap();
     listener.wait_for_stderr("no call is connected");
     let caller = cluster.spawn_process("call dial source.invite --video-kbps 0");
     listener.wait_for_state("connected");
-    writeln!(pipe, "in time\r").unwrap();
+    writeln!(pipe, " and late end\n\u{feff}in time\r").unwrap();
     caller.wait_for_stderr("\"text\":\"in time\"");
     assert_eq!(caller.get_events("text").len(), 1);
+    listener.wait_for_stderr("delivered");
+    listener.send_signal(Signal::Terminate);
+    listener.assert_exit(3);
+    listener.wait_for_stderr("2 lines of --text-input did not arrive");
 }
 
 #[test]
@@ -90,4 +95,40 @@ fn source_that_dies_before_the_acknowledgement_of_its_text_does_not_fail_the_lis
     listener.wait_for_stderr("\"text\":\"text\"");
     caller.send_signal(Signal::Kill);
     listener.terminate();
+}
+
+#[test]
+fn lines_are_sent_in_order_without_a_round_trip_for_each() {
+    let cluster = Cluster::start(1, 1);
+    nix::unistd::mkfifo(&cluster.get_path("lines"), nix::sys::stat::Mode::S_IRWXU).unwrap();
+    let (listener, _caller) = cluster.start_call("--video-kbps 0", "--video-kbps 0 --text-input lines");
+    // Even on loopback, one round trip for each would exceed the timeout of the wait.
+    let lines = Vec::from_iter((0..5000).map(|index| index.to_string()));
+    cluster.write_file("lines", lines.join("\n"));
+    listener.wait_for_stderr("\"text\":\"4999\"");
+    assert!(listener.get_events("text").iter().map(|event| event["text"].as_str().unwrap()).eq(&lines));
+}
+
+#[test]
+fn end_of_the_input_waits_for_a_file_in_a_new_directory() {
+    let cluster = Cluster::start(1, 1);
+    cluster.write_file("memo.pdf", vec![1; 3 << 20]);
+    let (_listener, mut caller) =
+        cluster.start_call("--save-files inbox", "--send-text Hello --send-file memo.pdf --input-command true");
+    caller.assert_exit(0);
+    assert_eq!(cluster.read_file("inbox/memo.pdf").len(), 3 << 20);
+}
+
+#[test]
+fn file_that_changes_during_its_transfer_is_a_failure() {
+    let cluster = Cluster::start(1, 1);
+    std::fs::create_dir(cluster.get_path("files")).unwrap();
+    let mut file = std::fs::File::create(cluster.get_path("files/memo.pdf")).unwrap();
+    file.set_len(200 << 20).unwrap();
+    let (listener, mut caller) = cluster.start_call("--save-files inbox", "--send-file files/memo.pdf");
+    listener.wait_for_stderr("file_progress");
+    file.write_all(b"another version").unwrap();
+    caller.assert_exit(3);
+    caller.wait_for_stderr("has changed during the transfer");
+    listener.wait_for_stderr("file_failed");
 }

@@ -312,3 +312,19 @@ fn units_restart_a_command_that_reached_no_node_to_renew_its_manifest() {
         assert!(final_codes.split(' ').all(|code| code != exit_code.to_string()), "{role}");
     }
 }
+
+#[test]
+fn channel_is_offline_once_its_publisher_has_ended_and_has_no_count_of_viewers_without_relays() {
+    let mut cluster = Cluster::start(1, 1);
+    let mut publisher = cluster.start_publisher("");
+    cluster.wait_for_status(|status| status["channel"]["state"] == "live");
+    publisher.terminate();
+    cluster.wait_for_status(|status| {
+        assert_ne!(status["channel"]["state"], "no-relay");
+        status["channel"]["state"] == "offline"
+    });
+    cluster.relays[0].kill_process();
+    cluster.wait_for_status(|status| {
+        status["channel"]["state"] == "offline" && status["channel"]["viewer_count"].is_null()
+    });
+}

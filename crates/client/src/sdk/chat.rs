@@ -1,8 +1,9 @@
 //! Text and files in a call, as the call pages exchange them.
 
 use std::collections::BTreeMap;
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::pin::Pin;
@@ -30,7 +31,7 @@ pub enum DeliveryError {
     /// The transfer has failed.
     #[error(transparent)]
     Failed(#[from] ChatFailure),
-    /// The file to send is unreadable.
+    /// The file to send is unreadable, or has changed since its offer.
     #[error("cannot read it: {0}")]
     Read(io::Error),
     /// The received file cannot be stored.
@@ -57,6 +58,7 @@ pub enum ChatUpdate {
 }
 
 type Reply = oneshot::Sender<Result<(), DeliveryError>>;
+type PendingReply = oneshot::Receiver<Result<(), DeliveryError>>;
 
 enum Command {
     Frame(ReceivedFrame),
@@ -96,13 +98,19 @@ impl CallChat {
 
     /// Sends `text`, and waits until the other party has it. The call's events must be read meanwhile.
     pub async fn send_text(&self, text: impl Into<String>) -> Result<(), DeliveryError> {
-        self.request_delivery(|reply| Command::Text(text.into(), reply)).await
+        self.queue_text(text.into()).await.await
+    }
+
+    /// Queues `text` after the earlier ones, and returns the wait of [`send_text`](Self::send_text). So up to 256 texts can
+    /// share a round trip.
+    pub async fn queue_text(&self, text: String) -> impl Future<Output = Result<(), DeliveryError>> + use<> {
+        wait_for_reply(self.queue_command(|reply| Command::Text(text, reply)).await)
     }
 
     /// Offers the file at `path`, and waits until the other party has accepted, verified and stored it. The call's
     /// events must be read meanwhile.
     pub async fn send_file(&self, path: impl Into<PathBuf>) -> Result<(), DeliveryError> {
-        self.request_delivery(|reply| Command::File(path.into(), reply)).await
+        wait_for_reply(self.queue_command(|reply| Command::File(path.into(), reply)).await).await
     }
 
     /// Processes the frames that it was given, and fails what is still pending. Call it when the call has ended.
@@ -111,10 +119,49 @@ impl CallChat {
         self.0.closed().await;
     }
 
-    async fn request_delivery(&self, create_command: impl FnOnce(Reply) -> Command) -> Result<(), DeliveryError> {
+    async fn queue_command(&self, create_command: impl FnOnce(Reply) -> Command) -> PendingReply {
         let (reply, result) = oneshot::channel();
         let _ = self.0.send(create_command(reply)).await;
-        result.await.unwrap_or(Err(ChatFailure::CallEnded.into()))
+        result
+    }
+}
+
+async fn wait_for_reply(reply: PendingReply) -> Result<(), DeliveryError> {
+    reply.await.unwrap_or(Err(ChatFailure::CallEnded.into()))
+}
+
+/// A file to send, and its metadata at the offer.
+struct InputFile {
+    file: File,
+    metadata: Metadata,
+}
+
+impl InputFile {
+    fn open(path: &Path) -> Result<Self, DeliveryError> {
+        // Opening a named pipe would block.
+        if !path.metadata().map_err(DeliveryError::Read)?.is_file() {
+            return Err(DeliveryError::Read(io::Error::other("it is not a regular file")));
+        }
+        let file = File::open(path).map_err(DeliveryError::Read)?;
+        let metadata = file.metadata().map_err(DeliveryError::Read)?;
+        if metadata.len() > crate::node::chat::MAX_FILE_LENGTH {
+            return Err(ChatError::FileTooLarge.into());
+        }
+        if file.read_at(&mut [0], metadata.len()).map_err(DeliveryError::Read)? > 0 {
+            return Err(DeliveryError::Read(io::Error::other("it is longer than its stated length; send a copy")));
+        }
+        Ok(Self { file, metadata })
+    }
+
+    /// Fails if the file has changed since the offer, because the receiver would get a mix of two versions.
+    fn read_range(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        let result = self.file.read_exact_at(&mut bytes, range.start);
+        let get_version = |metadata: &Metadata| (metadata.len(), metadata.modified().ok());
+        if get_version(&self.file.metadata()?) != get_version(&self.metadata) {
+            return Err(io::Error::other("it has changed during the transfer"));
+        }
+        result.map(|()| bytes)
     }
 }
 
@@ -125,7 +172,7 @@ struct Item {
     length: u64,
     /// Present for what this party sends.
     reply: Option<Reply>,
-    input: Option<File>,
+    input: Option<InputFile>,
     output: Option<StagedFile>,
     output_path: PathBuf,
     /// Why this party has cancelled the file.
@@ -177,8 +224,8 @@ impl Worker {
     }
 
     fn offer_file(&mut self, path: &Path) -> Result<(ItemId, Item), DeliveryError> {
-        let length = check_file(path)?;
-        let input = File::open(path).map_err(DeliveryError::Read)?;
+        let input = InputFile::open(path)?;
+        let length = input.metadata.len();
         let name = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
         Ok((self.chat.offer_file(&name, length)?, Item { name, length, input: Some(input), ..Item::default() }))
     }
@@ -186,9 +233,8 @@ impl Worker {
     fn read_file(&mut self) {
         let Some((id, range)) = self.chat.get_file_request() else { return };
         let Some(input) = self.items.get(&id).and_then(|item| item.input.as_ref()) else { return };
-        let mut bytes = vec![0; (range.end - range.start) as usize];
-        match input.read_exact_at(&mut bytes, range.start) {
-            Ok(()) => self.chat.write_file(id, bytes.into()),
+        match input.read_range(range) {
+            Ok(bytes) => self.chat.write_file(id, bytes.into()),
             Err(cause) => self.cancel_file(id, DeliveryError::Read(cause)),
         }
     }
@@ -259,15 +305,7 @@ impl Worker {
 
 /// Returns the length of the file at `path`, or why [`CallChat::send_file`] would refuse it.
 pub fn check_file(path: &Path) -> Result<u64, DeliveryError> {
-    let metadata = path.metadata().map_err(DeliveryError::Read)?;
-    if !metadata.is_file() {
-        return Err(DeliveryError::Read(io::Error::other("it is not a regular file")));
-    }
-    if metadata.len() > crate::node::chat::MAX_FILE_LENGTH {
-        Err(ChatError::FileTooLarge.into())
-    } else {
-        Ok(metadata.len())
-    }
+    InputFile::open(path).map(|input| input.metadata.len())
 }
 
 /// Offers `frame` until the call takes it. After the call's end that is never, and the chat is closed instead.

@@ -54,6 +54,14 @@ impl Delivery {
                 "the input was not delivered whole: it has {oversized_count} {OVERSIZED_PICTURE_DESCRIPTION}"
             ));
         }
+        let (damaged_count, skipped_count) = (totals.damaged_input_count, totals.skipped_picture_count);
+        if self.is_file && !self.is_file_incomplete && damaged_count + skipped_count > 0 {
+            return Err(failure!(
+                InvalidInput,
+                "the input was not delivered whole: it has {damaged_count} damaged parts, and {skipped_count} pictures \
+                 that cannot be decoded without an earlier one"
+            ));
+        }
         let unconfirmed_count = if self.requires_all_frames { unconfirmed.count } else { unconfirmed.reliable_count };
         let unsent_count = self.skipped_count + self.trailing_count;
         let losses = [
@@ -101,4 +109,15 @@ fn oversized_picture_fails_an_input_that_ends_and_is_a_warning_otherwise() {
     let error = delivery.check_losses(&totals, UnconfirmedFrames::default()).unwrap_err().to_string();
     assert!(error.contains("2 pictures above the limit of 1 MiB"), "{error}");
     assert!(totals.to_string().starts_with("dropped 2 pictures above the limit of 1 MiB"), "{totals}");
+}
+
+#[test]
+fn damaged_or_skipped_part_fails_a_file() {
+    for (damaged_input_count, skipped_picture_count) in [(1, 0), (0, 138)] {
+        let totals = Totals { damaged_input_count, skipped_picture_count, ..Totals::default() };
+        for is_file in [false, true] {
+            let delivery = Delivery { is_file, requires_all_frames: true, ..Delivery::default() };
+            assert_eq!(delivery.check_losses(&totals, UnconfirmedFrames::default()).is_err(), is_file);
+        }
+    }
 }
