@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::Deserialize;
 
+use super::Cluster;
 use super::number::deserialize_integer;
 use super::validate::{MAX_DURATION_S, check_range};
 
@@ -24,6 +25,8 @@ pub struct Simulator {
     pub control_faults: Vec<ControlFaultPeriod>,
     /// Second instances of key distributors.
     pub duplicates: Vec<DuplicatePeriod>,
+    /// Servers on overloaded machines.
+    pub stalls: Vec<StallPeriod>,
     /// Whether the run fails unless every client plays 5 s before its end.
     pub requires_recovery: bool,
     /// The one link that connects a zone's relays and clients to everything else.
@@ -81,6 +84,27 @@ pub struct DuplicatePeriod {
     pub duration_s: f64,
 }
 
+/// A period in which servers get only a part of the CPU time: each alternates at random between running and stalling.
+/// Unlike a pause, it exempts nobody from a promise.
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct StallPeriod {
+    /// The indices of the relays.
+    pub relays: Vec<u32>,
+    /// The indices of the roster nodes.
+    pub roster_nodes: Vec<u32>,
+    /// The indices of the key distributors.
+    pub distributors: Vec<u32>,
+    /// When the period starts.
+    pub at_s: f64,
+    /// Its length.
+    pub duration_s: f64,
+    /// A stall lasts between 0 and this time.
+    pub max_stall_ms: f64,
+    /// A server runs between 0 and this time between two stalls.
+    pub max_run_ms: f64,
+}
+
 /// What a hostile relay does to the control messages and key updates that it sends.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct ControlFault {
@@ -106,7 +130,8 @@ impl ControlFaultPeriod {
 }
 
 impl Simulator {
-    pub(super) fn validate(&self, relay_count: u32, distributor_count: u32) -> Result<(), String> {
+    pub(super) fn validate(&self, cluster: &Cluster) -> Result<(), String> {
+        let Cluster { relay_count, roster_count, distributor_count, .. } = *cluster;
         check_range("max_drift_ppm", self.max_drift_ppm, 0.0, 500_000.0)?;
         check_range("relay_slowdown", self.relay_slowdown, 0.0, 1000.0)?;
         if let Some(link) = &self.zone_link {
@@ -118,6 +143,19 @@ impl Simulator {
             check_range("distributor", period.distributor, 0.0, f64::from(distributor_count) - 1.0)?;
             check_range("at_s", period.at_s, 0.0, MAX_DURATION_S)?;
             check_range("duration_s", period.duration_s, 0.0, MAX_DURATION_S)?;
+        }
+        for period in &self.stalls {
+            for (key, indices, count) in [
+                ("relays", &period.relays, relay_count),
+                ("roster_nodes", &period.roster_nodes, roster_count),
+                ("distributors", &period.distributors, distributor_count),
+            ] {
+                indices.iter().try_for_each(|index| check_range(key, *index, 0.0, f64::from(count) - 1.0))?;
+            }
+            check_range("at_s", period.at_s, 0.0, MAX_DURATION_S)?;
+            check_range("duration_s", period.duration_s, 0.0, MAX_DURATION_S)?;
+            check_range("max_stall_ms", period.max_stall_ms, 1.0, MAX_DURATION_S)?;
+            check_range("max_run_ms", period.max_run_ms, 1.0, MAX_DURATION_S)?;
         }
         for fault in &self.control_faults {
             check_range("relay", fault.relay, 0.0, f64::from(relay_count - 1))?;

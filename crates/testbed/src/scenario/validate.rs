@@ -59,7 +59,7 @@ pub fn validate_scenario(scenario: &Scenario) -> Result<(), String> {
         add_context(format_args!("link.{name}"), profile.validate().map_err(|error| error.to_string()))?;
     }
     validate_network(scenario)?;
-    add_context("simulator", scenario.simulator.validate(cluster.relay_count, cluster.distributor_count))?;
+    add_context("simulator", scenario.simulator.validate(cluster))?;
     for (index, broadcast) in scenario.broadcasts.iter().enumerate() {
         add_context(format_args!("broadcast `{}`", broadcast.name), validate_broadcast(scenario, index, broadcast))?;
     }

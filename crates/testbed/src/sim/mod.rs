@@ -9,6 +9,7 @@ mod cpu;
 mod network;
 mod process;
 mod random;
+mod stalls;
 mod sweep;
 mod tunnels;
 mod world;

@@ -17,6 +17,7 @@ use super::clocks::SkewedClocks;
 use super::cpu::HandshakeThreads;
 use super::network::{Batch, Port, ProcessId, Wire, get_server_address};
 use super::process::{GATEWAY_SOCKET, Process, Relay, Roster, Traffic};
+use super::stalls::list_stall_steps;
 use crate::actor::{Clocks, Colluder, Context, Credentials, Generator, ServerActor, Share};
 use crate::check::leak::Searcher;
 use crate::media::{MediaPool, MediaSource};
@@ -157,8 +158,10 @@ impl<'a> World<'a> {
         let end = context.origin + context.plan.scenario.get_duration();
         let mut second_publisher_start = self.fault_config.second_publisher_start.map(|time| context.origin + time);
         let mut next_tick = context.origin;
+        let mut stall_steps = list_stall_steps(&context.plan.scenario);
         while self.now.instant < end {
-            let step_time = self.fault_scheduler.poll_timeout().map(|time| context.origin + time);
+            let step_times = self.fault_scheduler.poll_timeout().into_iter().chain(stall_steps.front().map(|it| it.0));
+            let step_time = step_times.min().map(|time| context.origin + time);
             self.run_until(find_earliest([step_time, second_publisher_start, Some(next_tick)]).unwrap_or(end).min(end));
             if self.now.instant >= next_tick {
                 next_tick += TICK;
@@ -173,6 +176,9 @@ impl<'a> World<'a> {
                 && let Some(step) =
                     self.fault_scheduler.poll_step(time, &context.plan, &context.deployment, &self.viewer_counts)
             {
+                self.apply_step(step);
+            }
+            while let Some((_, step)) = stall_steps.pop_front_if(|(time, _)| context.origin + *time <= self.now.instant) {
                 self.apply_step(step);
             }
         }
