@@ -211,7 +211,7 @@ impl FrameSealer {
     }
 
     /// Encodes the open bundle, signed by `signer` if there is one, and opens the next.
-    /// The bundle carries `heartbeat` if it has no frames, or if that reports an admission delay or a silent distributor.
+    /// The bundle carries `heartbeat` if it has no frames, or if that reports an admission delay or a late distributor.
     /// Its last picture continues with the video among `pending_frames`.
     pub fn finish_partial_bundle(
         &mut self,
@@ -227,7 +227,7 @@ impl FrameSealer {
         };
         let extensions = pending_renditions.encode();
         let heartbeat = heartbeat.filter(|heartbeat| {
-            self.frames.is_empty() || heartbeat.admission_delay_ms > 0 || heartbeat.silent_distributors != 0
+            self.frames.is_empty() || heartbeat.admission_delay_ms > 0 || !heartbeat.distributor_health.is_on_time()
         });
         self.bundle_count += 1;
         let generation = self.bundle_generation.unwrap_or(self.get_generation());

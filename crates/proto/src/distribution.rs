@@ -184,3 +184,42 @@ pub enum Clearance {
     /// They do, and no other distributor has.
     Exclusive,
 }
+
+/// What a publisher states about an external distributor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Health {
+    /// It stores each generation before that seals frames.
+    OnTime,
+    /// Its newest generation is overdue, or older than the active one.
+    Late,
+    /// It has stored none of the last four generations.
+    Silent,
+}
+
+/// The [`Health`] of each distributor of a header, in two bits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HealthSet(u32);
+
+impl HealthSet {
+    /// Returns the health of the header's distributor with `index`.
+    pub fn get_health(self, index: usize) -> Health {
+        match self.0.unbounded_shr(2 * index as u32) & 3 {
+            0 => Health::OnTime,
+            1 => Health::Late,
+            _ => Health::Silent,
+        }
+    }
+
+    /// Returns whether every distributor is on time.
+    pub fn is_on_time(self) -> bool {
+        self.0 == 0
+    }
+}
+
+impl FromIterator<Health> for HealthSet {
+    fn from_iter<I: IntoIterator<Item = Health>>(items: I) -> Self {
+        Self(
+            items.into_iter().zip(0..).fold(0, |bits, (health, index)| bits | (health as u32).unbounded_shl(2 * index)),
+        )
+    }
+}

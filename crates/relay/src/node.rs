@@ -74,6 +74,8 @@ struct Peer {
     stream: StreamKey,
     /// The key streams that a viewer follows on the same link.
     key_streams: Vec<StreamKey>,
+    /// Whether it has stated a cursor of one. Its hellos to other distributors then delay no joiner.
+    has_key_cursor: bool,
     grant: Grant,
     message_limit: RateLimit,
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use blindrelay_e2ee::StreamOrigin;
 use blindrelay_proto::distribution::{Applicant, Clearance};
 use blindrelay_proto::timeouts::{RELAY_WITHHOLDING_TIMEOUT, SOURCE_TIMEOUT};
-use blindrelay_proto::{Instant, Now};
+use blindrelay_proto::{Instant, Now, StreamKind};
 use blindrelay_session::message::Message;
 use blindrelay_session::{FailoverReason, Fanout, MessageEndpoint};
 use blindrelay_transport::LinkId;
@@ -242,9 +242,13 @@ impl Ingest {
             broadcast.send_replies(now, &mut connection.endpoint, link, check);
         }
         broadcast.send_output(now.instant, connection);
-        let queued_count = broadcast.sender.distributor().get_stats().pending_handshake_count;
+        let distributor = broadcast.sender.distributor();
+        // Only a viewer with several distributors abandons its hello.
+        let wait =
+            if distributor.header().kind == StreamKind::Media { Duration::ZERO } else { distributor.get_own_wait(now) };
+        let queue = (distributor.get_stats().pending_handshake_count, wait);
         let queue_scale = broadcast.admission_pacer.get_queue_scale();
-        self.joins.grant_credit(now.instant, &mut connection.endpoint, queue_scale, queued_count);
+        self.joins.grant_credit(now.instant, &mut connection.endpoint, queue_scale, queue);
     }
 
     /// Opens extra links while a standby takes the stream after such a report, and after a stall at an unused relay.

@@ -14,6 +14,8 @@ use super::broadcast::{Broadcast, MAX_QUEUED_LENGTH};
 
 /// A longer queue on a link shows that it has no room for a burst of hellos, whatever its estimated rate.
 const MAX_IDLE_QUEUE_DELAY: Duration = Duration::from_millis(100);
+/// Hellos that wait longer show that the distributor is slow, and not that its threads need more of them.
+const MAX_SHORT_WAIT: Duration = Duration::from_millis(300);
 
 /// The credit of each link to a relay. It outlasts an incarnation, like the link.
 #[derive(Default)]
@@ -50,13 +52,20 @@ impl JoinCredit {
         self.0.remove(&link);
     }
 
-    /// Renews the credit of the links that keep up with their replies, while `queued_count` hellos are unanswered.
-    /// `uplink_scale` is [`get_queue_scale`] of the uplink.
-    pub fn grant_credit(&mut self, now: Instant, endpoint: &mut Endpoint, uplink_scale: f64, queued_count: usize) {
+    /// Renews the credit of the links that keep up with their replies, while `queued_count` hellos are unanswered, the
+    /// oldest for `wait`. `uplink_scale` is [`get_queue_scale`] of the uplink.
+    pub fn grant_credit(
+        &mut self,
+        now: Instant,
+        endpoint: &mut Endpoint,
+        uplink_scale: f64,
+        (queued_count, wait): (usize, Duration),
+    ) {
         let is_narrow = uplink_scale < 1.0;
-        // The worker threads need a queue of their own, so only the hellos beyond it count against the credit.
-        // Behind a narrow uplink, hellos wait at relays instead, which discard those of viewers that have moved.
-        let excess_count = queued_count.saturating_sub(if is_narrow { 0 } else { MAX_JOIN_WINDOW as usize });
+        // The worker threads need a queue of their own, so only the hellos beyond it count against the credit. Behind a
+        // narrow uplink or a slow distributor, hellos wait at relays instead, which discard those of viewers that have moved.
+        let own_queue_length = if is_narrow || wait > MAX_SHORT_WAIT { 0 } else { MAX_JOIN_WINDOW as usize };
+        let excess_count = queued_count.saturating_sub(own_queue_length);
         for (&link, receiver) in &mut self.0 {
             if endpoint.get_queued_length(link) < MAX_QUEUED_LENGTH / 2
                 && (!is_narrow || has_room_for_admissions(endpoint, link))

@@ -77,8 +77,8 @@ pub struct ViewerNode {
     deferred_header: Option<(Instant, Box<Delegated<StreamHeader>>)>,
     /// The newest authentic bundle that a link has delivered, or empty.
     newest_bundle: Bytes,
-    /// Whether the embedded distributor had admitted the viewer when it last sent its signals.
-    has_key_cursor: bool,
+    /// Whether the viewer used the embedded distributor when it last sent its signals.
+    uses_embedded: bool,
     reorder_buffer: ReorderBuffer,
     renditions: RenditionTracker,
     /// When the last `Skip` has taken effect.
@@ -124,7 +124,7 @@ impl ViewerNode {
             ended_incarnation: None,
             deferred_header: None,
             newest_bundle: Bytes::new(),
-            has_key_cursor: false,
+            uses_embedded: false,
             reorder_buffer: ReorderBuffer::default(),
             renditions: RenditionTracker::default(),
             next_skip: Instant::ZERO,
@@ -440,8 +440,8 @@ impl ViewerNode {
     }
 
     fn send_signals(&mut self, now: Now) {
-        let had_key_cursor = std::mem::replace(&mut self.has_key_cursor, self.receiver.key_cursor().is_some());
-        if had_key_cursor && !self.has_key_cursor && self.receiver.get_distributor().is_some() {
+        let used_embedded = std::mem::replace(&mut self.uses_embedded, self.receiver.uses_embedded_distributor());
+        if used_embedded && !self.uses_embedded && self.receiver.get_distributor().is_some() {
             for link in self.connection.selector.active_links() {
                 self.connection.endpoint.send(link, &Message::UnfollowKeys);
             }

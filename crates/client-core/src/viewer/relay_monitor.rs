@@ -251,8 +251,11 @@ impl RelayMonitor {
     /// Returns what a relay owes the viewer, so that `receiver` can open `bundle` and those that follow.
     fn find_shortage(&mut self, now: Now, bundle: &Bundle<'_>, receiver: &BroadcastReceiver) -> Option<FailoverReason> {
         let pause_time = bundle.heartbeat.and_then(|heartbeat| heartbeat.pause_time);
+        let is_delay_reported = || receiver.is_waiting_in_queue(now.instant) || receiver.are_distributors_late();
         match receiver.lacks_key(bundle) {
-            Some(true) => Some(FailoverReason::WithheldKeys),
+            Some(true) if receiver.has_working_session() => Some(FailoverReason::WithheldKeys),
+            // The viewer's distributors have failed, so the relay owes at most the admission at another one.
+            Some(true) => (!is_delay_reported()).then_some(FailoverReason::WithheldSignals),
             Some(_) if !receiver.lacks_answer() => {
                 self.suspicion_count = 0;
                 self.is_in_crowd = false;
@@ -263,8 +266,8 @@ impl RelayMonitor {
                 self.is_in_crowd = true;
                 None
             }
-            // A joiner cannot check the age of the heartbeat that reports the queue, so it tries one more relay.
-            _ if receiver.is_waiting_in_queue(now.instant) && (self.is_in_crowd || self.suspicion_count > 0) => None,
+            // A joiner cannot check the age of the heartbeat that reports the delay, so it tries one more relay.
+            _ if is_delay_reported() && (self.is_in_crowd || self.suspicion_count > 0) => None,
             _ => Some(FailoverReason::WithheldSignals),
         }
     }

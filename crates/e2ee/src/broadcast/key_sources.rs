@@ -1,13 +1,16 @@
 //! A viewer's choice among the distributors of a broadcast.
 //!
 //! Its **sources** are its three best external distributors, and then the embedded one. It opens them in that order
-//! while bundles arrive without new generations, and leaves the worse ones as soon as a better one delivers. So the
-//! devices of a ticket meet at one distributor, and the publisher serves only those that nobody else can.
+//! while bundles arrive without new generations, and leaves the worse ones once a better one has delivered for a while. So
+//! the devices of a ticket meet at one distributor, and the publisher serves only those that nobody else can.
+//!
+//! Each change costs a handshake and a claim at the roster. So a viewer keeps its sessions while its sources take turns
+//! to stall, and it stays with a late source while the publisher states that the others are late too.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use blindrelay_proto::distribution::ShareLabel;
+use blindrelay_proto::distribution::{Distribution, Health, HealthSet, ShareLabel};
 use blindrelay_proto::key_update::KeySlice;
 use blindrelay_proto::time::{MAX_CLOCK_RATE, MIN_CLOCK_RATE};
 use blindrelay_proto::{Bundle, Delegated, DistributorId, Instant, KeyCursor, Now, StreamHeader, Trust};
@@ -23,14 +26,19 @@ use crate::wrap::SecretKey;
 /// The second source is opened after this much time with bundles and without a new generation. A generation comes every
 /// 500 ms, and the last one lasts for about 2.3 s.
 const SOURCE_TIMEOUT: Duration = Duration::from_millis(1200);
-/// The timeout grows by this much with each further open source.
+/// The timeout grows by this much with each further open source, until one delivers.
 const SOURCE_TIMEOUT_INCREMENT: Duration = Duration::from_millis(600);
+/// The timeout while the only alternatives to a late source are late too. One that is not silent stores a generation sooner than this.
+const LATE_SOURCE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A longer time between two bundles is a fault of the relay or the publisher, and counts only this much.
 const MAX_BUNDLE_GAP: Duration = Duration::from_millis(300);
 /// Relays' reports of a stall open at most one source in this time.
 const STALL_HINT_INTERVAL: Duration = Duration::from_millis(250);
-/// The viewers that return to a distributor spread their hellos over this many milliseconds.
+/// The viewers that return to a distributor spread their hellos and leave signals over this many milliseconds.
 const RETURN_PERIOD_MS: u64 = 10_000;
+/// The worse sources stay open until the current one has missed no generation for this long, plus a random part of
+/// `RETURN_PERIOD_MS`.
+const MIN_FALLBACK_DURATION: Duration = Duration::from_secs(5);
 /// The most shares that wait for their incarnation's header and clock proof.
 const MAX_SHARE_COUNT: usize = 128;
 
@@ -41,8 +49,8 @@ struct Source {
     incarnation: Option<Box<(Delegated<StreamHeader>, Session)>>,
     /// Whether the relay states that the key stream does not arrive.
     is_stalled: bool,
-    /// Whether the publisher states that this distributor stores no generations.
-    is_silent: bool,
+    /// Whether it gets no signals, because it is silent, or is late and has a better alternative.
+    is_skipped: bool,
 }
 
 impl Source {
@@ -70,12 +78,20 @@ impl Source {
 pub struct KeySources {
     /// The external distributors, best first. The embedded one has the rank after them.
     ranking: Vec<DistributorId>,
+    /// By rank, or empty before the first bundle.
+    health: Vec<Health>,
     /// The first of `ranking`.
     sources: Vec<Source>,
     /// Whether all external sources are open and have failed.
     has_exhausted_ranking: bool,
-    /// The rank of the source that has last delivered the newest generation.
+    /// The rank of the best source that has delivered one of the newest two generations.
     current_rank: usize,
+    /// Whether that source has delivered the newest generation.
+    is_current_up_to_date: bool,
+    /// Whether no source has delivered since the last one was opened.
+    is_searching: bool,
+    /// When the sources after `current_rank` are closed.
+    fallback_end: Instant,
     /// The followed incarnation of the publisher, and the newest generation that a source has delivered of it.
     newest: Option<ShareLabel>,
     /// For how long bundles have arrived since that delivery, or since the last source was opened.
@@ -109,6 +125,27 @@ impl KeySources {
         self.sources.iter().filter_map(Source::session).any(|session| session.is_waiting_in_queue(now))
     }
 
+    fn get_health(&self, rank: usize) -> Health {
+        self.health.get(rank).copied().unwrap_or(Health::OnTime)
+    }
+
+    /// Returns whether a source that has admitted the viewer is neither late nor stalled.
+    pub fn has_working_session(&self) -> bool {
+        (self.sources.iter().enumerate())
+            .any(|(rank, it)| it.get_cursor().is_some() && !it.is_stalled && self.get_health(rank) == Health::OnTime)
+    }
+
+    /// Returns whether the publisher states that every open source is late, so that no relay can have their keys.
+    pub fn are_open_sources_late(&self) -> bool {
+        !self.uses_embedded() && (0..self.sources.len()).all(|rank| self.get_health(rank) != Health::OnTime)
+    }
+
+    /// Returns whether an open source is late but not silent, and no other external one is on time.
+    fn is_delay_shared(&self) -> bool {
+        let (open, unopened) = self.health.split_at(self.sources.len().min(self.health.len()));
+        open.contains(&Health::Late) && !unopened.contains(&Health::OnTime)
+    }
+
     /// Follows the publisher's incarnation of `header`. The sessions with the distributors that it lists continue.
     pub fn follow_incarnation(&mut self, now: Instant, header: &StreamHeader, context: &mut Context) {
         let secret_id = context.channel_secret.as_ref().map(|secret| secret.compute_id());
@@ -117,7 +154,8 @@ impl KeySources {
         let incarnation = header.incarnation.number;
         let labels = self.shares.iter().map(|(_, label, _)| *label).filter(|label| label.incarnation == incarnation);
         self.newest = labels.max().or(Some(ShareLabel { incarnation, generation: 0 }));
-        (self.wait, self.last_bundle_at) = (Duration::ZERO, None);
+        (self.wait, self.last_bundle_at, self.is_searching) = (Duration::ZERO, None, true);
+        self.has_exhausted_ranking &= self.current_rank == self.ranking.len();
         self.set_ranking(now, distribution.map(|it| it.rank_distributors(&subscriber)).unwrap_or_default(), context);
     }
 
@@ -129,6 +167,7 @@ impl KeySources {
         let mut previous = std::mem::take(&mut self.sources);
         let worst_rank = ranking.iter().rposition(|id| previous.iter().any(|source| source.id == *id)).unwrap_or(0);
         (self.ranking, self.current_rank, self.has_exhausted_ranking) = (ranking, 0, false);
+        self.health.clear();
         for rank in 0..self.ranking.len().min(worst_rank + 1) {
             match previous.iter().position(|source| source.id == self.ranking[rank]) {
                 Some(index) => self.sources.push(previous.swap_remove(index)),
@@ -164,9 +203,9 @@ impl KeySources {
     }
 
     fn open_next_source(&mut self, context: &mut Context) {
-        self.wait = Duration::ZERO;
+        (self.wait, self.is_searching) = (Duration::ZERO, true);
         let Some(&id) = self.ranking.get(self.sources.len()) else { return self.has_exhausted_ranking = true };
-        self.sources.push(Source { id, incarnation: None, is_stalled: false, is_silent: false });
+        self.sources.push(Source { id, incarnation: None, is_stalled: false, is_skipped: false });
         context.push_request(id, KeyStreamRequest::Follow(None));
     }
 
@@ -220,23 +259,29 @@ impl KeySources {
         context: &mut Context,
     ) {
         let Some(distribution) = header.get_distribution() else { return };
-        let silent_mask = bundle.heartbeat.map_or(0, |heartbeat| heartbeat.silent_distributors);
-        for source in &mut self.sources {
-            let index = distribution.distributors.iter().position(|id| *id == source.id);
-            source.is_silent = index.is_some_and(|index| silent_mask >> index & 1 == 1);
-        }
+        let was_delay_shared = self.is_delay_shared();
+        self.update_health(distribution, bundle.heartbeat.unwrap_or_default().distributor_health);
         if self.uses_embedded() {
             return;
         }
         self.wait += self.last_bundle_at.replace(now).map_or(Duration::ZERO, |time| (now - time).min(MAX_BUNDLE_GAP));
-        // A publisher without a roster view makes no offers.
-        if bundle.heartbeat.is_some_and(|heartbeat| heartbeat.pause_time.is_some() || heartbeat.has_ended) {
+        let is_delay_shared = self.is_delay_shared();
+        // A publisher without a roster view makes no offers. After a shared delay, some distributor recovers first.
+        if bundle.heartbeat.is_some_and(|heartbeat| heartbeat.pause_time.is_some() || heartbeat.has_ended)
+            || (was_delay_shared && !is_delay_shared)
+        {
             self.wait = Duration::ZERO;
         }
         let Some((last, better)) = self.sources.split_last() else { return };
         let is_stalled = last.is_stalled && last.get_cursor().is_none() && now >= self.next_hint_time;
-        let is_overdue = self.wait >= SOURCE_TIMEOUT + SOURCE_TIMEOUT_INCREMENT * better.len() as u32;
-        if last.is_silent || is_stalled || (is_overdue && !self.is_waiting_in_queue(now)) {
+        let has_failed = (self.is_searching && !is_delay_shared && (last.is_skipped || is_stalled))
+            || (0..self.sources.len()).all(|rank| self.get_health(rank) == Health::Silent);
+        let timeout = match (is_delay_shared, self.is_searching) {
+            (true, _) => LATE_SOURCE_TIMEOUT,
+            (false, true) => SOURCE_TIMEOUT + SOURCE_TIMEOUT_INCREMENT * better.len() as u32,
+            (false, false) => SOURCE_TIMEOUT,
+        };
+        if has_failed || (self.wait >= timeout && !self.is_waiting_in_queue(now)) {
             context.output.counters.increment("key_source_failed");
             self.next_hint_time = now + STALL_HINT_INTERVAL;
             self.sources.iter_mut().filter_map(Source::session_mut).for_each(|session| _ = session.restart_hello());
@@ -244,16 +289,44 @@ impl KeySources {
         }
     }
 
-    /// Records that the embedded distributor has delivered the generation `label`.
-    pub fn record_embedded_delivery(&mut self, now: Instant, label: ShareLabel, context: &mut Context) {
-        self.record_delivery(now, self.ranking.len(), label, context);
+    fn update_health(&mut self, distribution: &Distribution, health_set: HealthSet) {
+        let find_health = |id: &DistributorId| {
+            let index = distribution.distributors.iter().position(|other| other == id);
+            index.map_or(Health::Silent, |index| health_set.get_health(index))
+        };
+        self.health.clear();
+        self.health.extend(self.ranking.iter().map(find_health));
+        let has_alternative = self.health.contains(&Health::OnTime);
+        for (source, health) in self.sources.iter_mut().zip(&self.health) {
+            source.is_skipped = *health == Health::Silent
+                || (*health == Health::Late && has_alternative && source.get_cursor().is_none());
+        }
     }
 
-    /// Leaves the sources after `rank`, if `label` shows that this one is up to date.
+    /// Records the newest generation that the viewer has, if the embedded distributor has admitted it. Otherwise the
+    /// viewer stops asking that as soon as an external one delivers.
+    pub fn record_embedded_delivery(&mut self, now: Instant, label: Option<ShareLabel>, context: &mut Context) {
+        match label {
+            _ if self.ranking.is_empty() => {}
+            Some(label) => self.record_delivery(now, self.ranking.len(), label, context),
+            None => self.has_exhausted_ranking &= self.is_searching || self.current_rank == self.ranking.len(),
+        }
+    }
+
+    /// Records that the source at `rank` has delivered `label`, and closes the worse ones if they are no longer needed.
     fn record_delivery(&mut self, now: Instant, rank: usize, label: ShareLabel, context: &mut Context) {
-        let Some(newest) = self.newest.filter(|newest| newest.incarnation == label.incarnation) else { return };
-        if label > newest || (label == newest && rank < self.current_rank) {
-            (self.newest, self.current_rank, self.wait) = (Some(label), rank, Duration::ZERO);
+        let Some(newest) = self.newest.filter(|it| it.incarnation == label.incarnation && *it <= label) else { return };
+        let has_current_failed = self.is_searching || !self.is_current_up_to_date || self.wait >= SOURCE_TIMEOUT;
+        if rank < self.current_rank || (label > newest && has_current_failed) {
+            let delay = Duration::from_millis(context.entropy.generate_u64() % RETURN_PERIOD_MS);
+            (self.current_rank, self.fallback_end) = (rank, now + MIN_FALLBACK_DURATION + delay);
+        }
+        if label > newest {
+            (self.newest, self.wait) = (Some(label), Duration::ZERO);
+            (self.is_searching, self.is_current_up_to_date) = (false, false);
+        }
+        self.is_current_up_to_date |= rank == self.current_rank;
+        if rank == self.current_rank && !self.is_searching && now >= self.fallback_end {
             self.has_exhausted_ranking &= rank == self.ranking.len();
             let open_count = self.sources.len().min(rank + 1);
             self.sources.drain(open_count..).for_each(|source| source.close(now, context));
@@ -337,7 +410,7 @@ impl KeySources {
     /// Sends the signals that are due. `is_continuing` states that the viewer reads the followed incarnation already.
     pub fn advance(&mut self, now: Instant, is_continuing: bool, context: &mut Context) {
         while self.shares.pop_front_if(|(arrived_at, ..)| now >= *arrived_at + SHARE_LIFETIME).is_some() {}
-        for session in self.sources.iter_mut().filter(|source| !source.is_silent).filter_map(Source::session_mut) {
+        for session in self.sources.iter_mut().filter(|source| !source.is_skipped).filter_map(Source::session_mut) {
             session.check_membership(now, None, false, context);
             session.send_due_hello(now, is_continuing, context);
             session.send_due_challenge(now, context);
@@ -347,7 +420,7 @@ impl KeySources {
     pub fn poll_timeout(&self) -> Option<Instant> {
         self.sources
             .iter()
-            .filter(|source| !source.is_silent)
+            .filter(|source| !source.is_skipped)
             .filter_map(|source| source.session()?.poll_timeout(None))
             .min()
     }

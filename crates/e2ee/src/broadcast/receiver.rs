@@ -264,6 +264,21 @@ impl BroadcastReceiver {
             || self.sources.is_waiting_in_queue(now)
     }
 
+    /// Returns whether the publisher states that every distributor that this viewer asks is late.
+    pub fn are_distributors_late(&self) -> bool {
+        self.sources.are_open_sources_late()
+    }
+
+    /// Returns whether a distributor that has admitted this viewer is known to be neither late nor stalled.
+    pub fn has_working_session(&self) -> bool {
+        self.key_cursor().is_some() || self.sources.has_working_session()
+    }
+
+    /// Returns whether the viewer has or seeks a session with the embedded distributor.
+    pub fn uses_embedded_distributor(&self) -> bool {
+        self.sources.uses_embedded()
+    }
+
     /// Returns whether the publisher has stopped answering this admitted viewer. Its bound on the age of frames then
     /// loosens until it accepts none, which takes at least 20 s from the first challenge.
     pub fn lacks_answer(&self) -> bool {
@@ -316,9 +331,8 @@ impl BroadcastReceiver {
                 .map(|subscription| Superseded { subscription, expiry: now + FRESHNESS_WINDOW });
         }
         // The sources know of every generation but those of the embedded distributor.
-        if let Some(label) = self.get_newest_key().filter(|_| self.key_cursor().is_some()) {
-            self.sources.record_embedded_delivery(now, label, &mut self.context);
-        }
+        let is_adopted = self.announced.is_none() && self.key_cursor().is_some();
+        self.sources.record_embedded_delivery(now, self.get_newest_key().filter(|_| is_adopted), &mut self.context);
         let uses_embedded = self.sources.uses_embedded();
         if let Some((subscription, context)) = self.get_newest() {
             subscription.set_embedded(now, uses_embedded, context);

@@ -230,10 +230,11 @@ impl BroadcastSender {
     /// Like [`finish_bundle`](Self::finish_bundle), for a bundle whose last picture continues with `pending_frames`.
     pub fn finish_partial_bundle(&mut self, now: Now, pending_frames: &[OutgoingFrame]) -> Bytes {
         let pause_time = (!self.schedule.is_view_fresh(now.instant)).then_some(now.wall);
-        let silent_distributors = self.shares.as_ref().map_or(0, ShareSource::get_silent_mask);
+        let active_generation = self.schedule.sealer.get_generation();
+        let health = self.shares.as_ref().map(|shares| shares.get_health(now.instant, active_generation));
         let heartbeat = Heartbeat {
             pause_time,
-            silent_distributors,
+            distributor_health: health.unwrap_or_default(),
             has_ended: self.has_ended,
             ..self.distributor.create_heartbeat(now)
         };

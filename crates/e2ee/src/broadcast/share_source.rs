@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use blindrelay_proto::distribution::ShareLabel;
+use blindrelay_proto::distribution::{Health, HealthSet, ShareLabel};
 use blindrelay_proto::identity::derive_secret;
 use blindrelay_proto::{ChannelSecret, DistributorId, Entropy, Instant, Now};
 use zeroize::Zeroizing;
@@ -20,12 +20,15 @@ const DRAW_INTERVAL: Duration = Duration::from_millis(500);
 /// A distributor counts as silent from this many draws without a report. That is 1.5 s after the first of them, and shortly
 /// before the last generation that its viewers have expires.
 const SILENT_DRAW_COUNT: u32 = 4;
+/// A distributor counts as late this long after its last report. Its viewers learn that before they would leave it.
+const LATE_REPORT_AGE: Duration = Duration::from_millis(800);
 
 struct Progress {
     /// `None` stands for the embedded distributor.
     id: Option<DistributorId>,
     /// The newest generation that it has stored at a relay.
     generation: u64,
+    reported_at: Instant,
     /// The draws since its last report. Those during an outage of the roster do not count.
     missed_draw_count: u32,
 }
@@ -60,7 +63,7 @@ impl ShareSource {
             generation: 0,
             next_draw: now,
             last_view_time: Instant::ZERO,
-            progress: ids.map(|id| Progress { id, generation: 0, missed_draw_count: 0 }).collect(),
+            progress: ids.map(|id| Progress { id, generation: 0, reported_at: now, missed_draw_count: 0 }).collect(),
         }
     }
 
@@ -118,7 +121,7 @@ impl ShareSource {
     ) {
         let is_new = |progress: &&mut Progress| (progress.generation + 1..=self.generation).contains(&generation);
         let Some(progress) = self.progress.iter_mut().find(|it| it.id == distributor).filter(is_new) else { return };
-        *progress = Progress { id: distributor, generation, missed_draw_count: 0 };
+        *progress = Progress { id: distributor, generation, reported_at: now, missed_draw_count: 0 };
         schedule.mark_usable(generation);
         let responsive = self.progress.iter().filter(|progress| !progress.is_silent());
         schedule.handle_update_stored(now, responsive.map(|progress| progress.generation).fold(generation, u64::min));
@@ -129,9 +132,15 @@ impl ShareSource {
         self.progress.iter().filter(|it| it.id.is_some() && it.generation > 0 && !it.is_silent()).count()
     }
 
-    /// Returns [`Heartbeat::silent_distributors`](blindrelay_proto::bundle::Heartbeat::silent_distributors).
-    pub fn get_silent_mask(&self) -> u16 {
-        let external = self.progress.iter().filter(|progress| progress.id.is_some());
-        external.rev().fold(0, |mask, progress| mask << 1 | u16::from(progress.is_silent()))
+    /// Returns the health of the external distributors while `active_generation` seals frames.
+    pub fn get_health(&self, now: Instant, active_generation: u64) -> HealthSet {
+        let get_health = |progress: &Progress| match progress {
+            _ if progress.is_silent() => Health::Silent,
+            _ if now >= progress.reported_at + LATE_REPORT_AGE || progress.generation < active_generation => {
+                Health::Late
+            }
+            _ => Health::OnTime,
+        };
+        self.progress.iter().filter(|progress| progress.id.is_some()).map(get_health).collect()
     }
 }

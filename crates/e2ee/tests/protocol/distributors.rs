@@ -365,6 +365,9 @@ fn viewer_fails_over_down_to_the_embedded_distributor_and_returns_without_a_gap(
     }
     cluster.distributors.iter_mut().for_each(|(_, distributor)| distributor.is_running = true);
     cluster.run(2000);
+    assert_eq!(cluster.viewers[0].receiver.get_distributor(), Some(cluster.distributors[0].0));
+    assert_eq!(cluster.count_sessions(), [1, 1, 1], "the fallbacks stay for 5 to 15 s");
+    cluster.run(14_000);
     assert_eq!(cluster.count_sessions(), [1, 0, 0]);
     cluster.assert_gapless(0);
 }
@@ -383,6 +386,7 @@ fn devices_at_different_distributors_meet_at_one_whose_limit_applies() {
     assert!(cluster.count_sessions().iter().sum::<usize>() > 4);
     cluster.run(12_000);
     assert_eq!(cluster.viewers.iter().filter(|viewer| viewer.refusal == Some(Refusal::Replaced)).count(), 3);
+    cluster.run(15_000);
     assert_eq!(cluster.count_sessions(), [3, 0, 0]);
 }
 

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 pub use self::frame::{FrameHeader, SealedFrame, Track};
 pub use self::layer::{Layer, LayerSet, MAX_LAYER_COUNT, PendingRenditions};
 use crate::codec::{self, DecodeError};
+use crate::distribution::HealthSet;
 use crate::id::{StreamId, hash_parts};
 use crate::identity::{Identity, Signature, UnverifiedSignature, VerifyingKey};
 use crate::time::UnixTime;
@@ -46,8 +47,8 @@ pub struct Heartbeat {
     pub has_ended: bool,
     /// How long the oldest unanswered hellos have waited, or 0 without a queue.
     pub admission_delay_ms: u32,
-    /// Bit `i` says that the header's distributor `i` has not stored the recent generations.
-    pub silent_distributors: u16,
+    /// How promptly each of the header's distributors stores generations.
+    pub distributor_health: HealthSet,
 }
 
 /// A decoded bundle that borrows its ciphertexts. A call's bundles have no layers and no signature.

@@ -11,11 +11,12 @@ use crate::Context;
 use crate::admission::PeerRole;
 
 impl Broadcast {
-    /// Processes a `message` of the viewer at `link`. This is the key stream of `distributor`.
+    /// Processes a `message` of the viewer at `link`, which `is_member` if any distributor has admitted it. This is the
+    /// key stream of `distributor`.
     pub fn handle_follower_message(
         &mut self,
         context: &mut Context<'_>,
-        link: LinkId,
+        (link, is_member): (LinkId, bool),
         distributor: DistributorId,
         message: KeyStreamMessage,
     ) {
@@ -29,7 +30,9 @@ impl Broadcast {
             KeyStreamMessage::Follow(None) => return,
             KeyStreamMessage::Follow(Some(cursor)) => Message::FollowKeys(cursor),
             KeyStreamMessage::Close => return self.remove_peer(link),
-            KeyStreamMessage::Join(join) => Message::Join(join),
+            KeyStreamMessage::Join(join) => {
+                return self.joins.push_from_viewer(context.now.instant, context.endpoint, link, is_member, join);
+            }
             KeyStreamMessage::Request(payload) => Message::Request { route: Route::default(), payload },
             KeyStreamMessage::Stalled | KeyStreamMessage::Heartbeat(_) => {
                 return context.count_drop("unexpected_message");

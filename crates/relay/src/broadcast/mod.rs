@@ -215,7 +215,10 @@ impl Broadcast {
         use PeerRole::{Child, Parent, Publisher, Viewer};
         match (role, message) {
             (Viewer, Message::ReceiveRate(rate)) => context.endpoint.apply_rate_hint(link, rate),
-            (Viewer, Message::UnfollowKeys) => self.audience.remove_cursor(link),
+            (Viewer, Message::UnfollowKeys) => {
+                self.audience.remove_cursor(link);
+                self.joins.remove_link(link);
+            }
             (Viewer, Message::FollowKeys(cursor)) => {
                 self.joins.handle_key_cursor(context.endpoint, link);
                 self.audience.set_cursor(context.endpoint, self.content.as_mut(), link, cursor)

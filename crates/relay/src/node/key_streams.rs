@@ -41,10 +41,12 @@ impl RelayNode {
                 peer.key_streams.push(stream);
             }
         }
+        peer.has_key_cursor |= matches!(message, KeyStreamMessage::Follow(Some(_)));
+        let is_member = peer.has_key_cursor;
         self.open_stream(now, stream);
         self.update_stream(now, stream, |service, context| {
             if let Service::Broadcast(broadcast) = service {
-                broadcast.handle_follower_message(context, link, distributor, message);
+                broadcast.handle_follower_message(context, (link, is_member), distributor, message);
             }
         });
     }

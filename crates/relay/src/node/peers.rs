@@ -44,7 +44,10 @@ impl RelayNode {
             self.endpoint.set_joining(now.instant, link);
         }
         tracing::debug!(link = link.0, ?role, "admitted a peer");
-        self.peers.insert(link, Peer { stream, key_streams: Vec::new(), grant, message_limit: RateLimit::default() });
+        self.peers.insert(
+            link,
+            Peer { stream, key_streams: Vec::new(), has_key_cursor: false, grant, message_limit: RateLimit::default() },
+        );
         self.track_enrollment_peer(link, &grant);
         *self.link_counts.entry((grant.key, stream)).or_default() += 1;
         if role == PeerRole::Viewer {

@@ -178,7 +178,8 @@ impl<'a> World<'a> {
             {
                 self.apply_step(step);
             }
-            while let Some((_, step)) = stall_steps.pop_front_if(|(time, _)| context.origin + *time <= self.now.instant) {
+            while let Some((_, step)) = stall_steps.pop_front_if(|(time, _)| context.origin + *time <= self.now.instant)
+            {
                 self.apply_step(step);
             }
         }

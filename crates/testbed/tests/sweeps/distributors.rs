@@ -1,13 +1,12 @@
 //! Broadcasts with external key distributors.
 
 use blindrelay_testbed::scenario::Scenario;
-use blindrelay_testbed::sim::{FaultConfig, simulate};
+use blindrelay_testbed::sim::{FaultConfig, Sweep, simulate};
 
 use crate::assert_seeds_pass;
 
-/// Asserts that an audio broadcast with the `cluster` keys, the `broadcast` keys and the tables of `rest` passes.
-#[track_caller]
-fn assert_broadcast_passes(cluster: &str, broadcast: &str, rest: &str) {
+/// Returns an audio broadcast with the `cluster` keys, the `broadcast` keys and the tables of `rest`.
+fn create_broadcast(cluster: &str, broadcast: &str, rest: &str) -> Scenario {
     let text = format!(
         "name = 'distributors'\nseed = 1\nduration_s = 26\n\
          cluster = {{ relay_count = 3, roster_count = 3, {cluster} }}\n\
@@ -17,9 +16,25 @@ fn assert_broadcast_passes(cluster: &str, broadcast: &str, rest: &str) {
          network = {{ backbone = 'server', publisher = 'server', clients = {{ server = 0.5, fringe = 0.5 }} }}\n\
          broadcast = [{{ name = 'b', media = 'm', ramp_s = 2, {broadcast} }}]\n{rest}"
     );
-    assert_seeds_pass(&Scenario::parse(&text).unwrap(), 10, |scenario| {
+    Scenario::parse(&text).unwrap()
+}
+
+#[track_caller]
+fn assert_broadcast_passes(cluster: &str, broadcast: &str, rest: &str) {
+    assert_seeds_pass(&create_broadcast(cluster, broadcast, rest), 10, |scenario| {
         simulate(scenario, &FaultConfig::default()).report
     });
+}
+
+/// Asserts the bounds and P1 to P4 of a `scenario` whose crowd needs longer than P5 allows.
+#[track_caller]
+fn assert_overload_meets_bounds(scenario: &Scenario, seed_count: usize) {
+    let sweep = Sweep::run(scenario, seed_count, |scenario| {
+        let report = simulate(scenario, &FaultConfig::default()).report;
+        assert!(report.list_violations().iter().all(|violation| violation.starts_with("P5")), "{report}");
+        report
+    });
+    assert!(sweep.bounds.iter().all(|bound| bound.is_met), "{sweep}");
 }
 
 /// More than a batch of viewers leave the embedded distributor, so their leaves are evicted while they play.
@@ -52,4 +67,64 @@ fn second_instance_of_a_distributor_breaks_no_promise() {
         "simulator.duplicates = [{ distributor = 0, at_s = 6, duration_s = 8 }]\n\
          [expect]\n'viewers.all.delivered_percent' = { min = 99.5 }",
     );
+}
+
+/// A third of the viewers need a second session. They once gave it up between two stalls, for up to 152 admissions.
+#[test]
+fn viewers_of_a_stalling_distributor_handshake_with_another_only_once() {
+    assert_broadcast_passes(
+        "distributor_count = 3",
+        "viewer_count = 40, removals_per_s = 0.3",
+        "simulator.stalls = [{ distributors = [0], at_s = 4, duration_s = 18, max_stall_ms = 3000, max_run_ms = 600 }]\n\
+         [expect]\n'counters.distributor.admission' = { max = 65 }\n'viewers.false_failover_count' = { max = 0 }",
+    );
+}
+
+#[test]
+fn stalls_of_all_distributors_cost_each_viewer_one_handshake_with_each() {
+    assert_broadcast_passes(
+        "distributor_count = 3",
+        "viewer_count = 40, removals_per_s = 0.3",
+        "[[simulator.stalls]]\ndistributors = [0, 1, 2]\nat_s = 4\nduration_s = 18\nmax_stall_ms = 3000\nmax_run_ms = 300\n\
+         [expect]\n'counters.distributor.admission' = { max = 120 }\n'viewers.false_failover_count' = { max = 0 }",
+    );
+}
+
+#[test]
+fn viewers_keep_their_distributor_while_all_are_late() {
+    assert_broadcast_passes(
+        "distributor_count = 3",
+        "viewer_count = 40",
+        "event = [{ at_s = 5, action = 'pause', target = 'distributor:all', duration_s = 1.2 },\n\
+                  { at_s = 12, action = 'pause', target = 'roster:all', duration_s = 1.2 }]\n\
+         [expect]\n'counters.distributor.admission' = { max = 45 }",
+    );
+}
+
+#[test]
+fn viewers_keep_their_relay_while_they_wait_for_the_embedded_distributor() {
+    let scenario = create_broadcast(
+        "distributor_count = 2",
+        "viewer_count = 80",
+        "event = [{ at_s = 10, action = 'kill', target = 'distributor:all' }]\n\
+         simulator.publisher_handshakes_per_s = 20\n\
+         [expect]\n'viewers.false_failover_count' = { max = 8 }",
+    );
+    assert_overload_meets_bounds(&scenario, 4);
+}
+
+/// The crowd's links carry only the audio, which keeps the run short.
+#[test]
+fn crowd_at_the_embedded_distributor_freezes_no_video() {
+    let text = "name = 'crowd'\nseed = 1\nduration_s = 14\n\
+        cluster = { relay_count = 3, roster_count = 5, distributor_count = 2, old_ticket_percent = 90 }\n\
+        media.m = { audio_kbps = 32, video_kbps = 400 }\n\
+        link.server = { loss_percent = 5, rtt_ms = 20, jitter_ms = 2 }\n\
+        link.thin = { rtt_ms = 30, bandwidth_kbps = 150 }\n\
+        link.uplink = { loss_percent = 5, rtt_ms = 30, jitter_ms = 5, bandwidth_kbps = 1800 }\n\
+        network = { backbone = 'server', publisher = 'uplink', clients = { server = 0.1, thin = 0.9 } }\n\
+        broadcast = [{ name = 'b', media = 'm', viewer_count = 60, ramp_s = 1 }]\n\
+        event = [{ at_s = 4, action = 'join', broadcast = 'b', count = 700, duration_s = 0.5 }]\n\
+        [expect]\n'viewers.by_link.server.all.frozen_percent' = { max = 0.5 }";
+    assert_overload_meets_bounds(&Scenario::parse(text).unwrap(), 2);
 }

@@ -67,9 +67,14 @@ impl Distributor {
         self.relay_wait.is_uplink_narrow = is_narrow;
     }
 
+    /// Returns how long the oldest unanswered hello has waited here.
+    pub fn get_own_wait(&self, now: Now) -> Duration {
+        self.hellos.get_oldest_arrival().map_or(Duration::ZERO, |arrival| now.instant - arrival)
+    }
+
     /// Returns how long the oldest unanswered hellos have waited, here and at relays, or zero without a queue.
     pub fn get_admission_delay(&self, now: Now) -> Duration {
-        let own_wait = self.hellos.get_oldest_arrival().map_or(Duration::ZERO, |arrival| now.instant - arrival);
+        let own_wait = self.get_own_wait(now);
         let relay_wait = self.relay_wait.get_duration(now.instant, own_wait >= MIN_QUEUE_DELAY);
         Some(relay_wait + own_wait).filter(|delay| *delay >= MIN_QUEUE_DELAY).unwrap_or_default()
     }
