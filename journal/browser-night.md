@@ -64,6 +64,9 @@ Neither run measures the product's timings alone. They do show the following, by
 The question stays, since no run has answered it. A zone cannot span machines: its 3 Gbit/s exceed the links. So there are again 20 zones of 8 vCPUs, but the
 roster nodes and distributors get machines of their own (`--control-hosts`), the slowest hosts take those roles, and the generators run at a lower priority than the relays.
 
+Five times the night, and a million listeners, ask whether the distributors, the roster and the key streams keep up with 10,000 joins a second and 20,000 removals at once.
+The first has a variant without the broadcast's video, on 80 zones. The second needs 120, since 4,167 listeners cost 1.9 cores with their relay.
+
 ## Bottlenecks
 
 1. **Distributors dropped merged datagrams.** Their socket in `bench` has timestamps and, on several machines, a wildcard address. Three control messages

@@ -78,6 +78,23 @@ impl Bootstrap {
         Self { relays: selected.into_iter().map(Into::into).collect(), names: manifest.bootstrap_names.clone() }
     }
 
+    /// Adds the relays of `manifest`, which a page has from its site, and drops all relays without a gateway.
+    pub fn merge_gateways(&mut self, manifest: &Manifest) {
+        let relays = &mut self.relays;
+        relays.splice(..0, manifest.relays.iter().map(Into::into));
+        relays.retain(|relay| relay.list_gateways().next().is_some());
+        // A relay that both list becomes one candidate with the gateways of both.
+        relays.sort_by_key(|relay| relay.contact);
+        relays.dedup_by(|later, earlier| {
+            let is_same = later.contact == earlier.contact;
+            if is_same {
+                later.alternatives.retain(|endpoint| !earlier.alternatives.contains(endpoint));
+                earlier.alternatives.append(&mut later.alternatives);
+            }
+            is_same
+        });
+    }
+
     /// Returns a contact for each UDP address of each relay, in order.
     pub fn list_contacts(&self) -> Vec<Contact> {
         self.relays.iter().flat_map(Reachable::list_contacts).collect()

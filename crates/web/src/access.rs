@@ -2,9 +2,7 @@
 
 use blindrelay_proto::link::ShortTicket;
 use blindrelay_proto::text::{FormatError, Kind, Protection, TextRecord};
-use blindrelay_proto::{
-    Entropy, Manifest, Reachable, Signed, TicketFile, Trust, UnixTime, VerifyingKey, ViewerAccess, codec,
-};
+use blindrelay_proto::{Entropy, Manifest, Signed, TicketFile, Trust, UnixTime, VerifyingKey, ViewerAccess, codec};
 use zeroize::Zeroizing;
 
 /// Returns the ticket with the relays that have a gateway, and the site's manifest. An error is the name of the state
@@ -30,20 +28,8 @@ pub fn read_access(ticket_text: &str, manifest_text: &str) -> Result<(ViewerAcce
     if *trust.organization() != access.organization {
         return Err("foreign-ticket");
     }
-    let relays = &mut access.bootstrap.relays;
-    relays.splice(..0, manifest.relays.iter().map(Into::into));
-    relays.retain(|relay| relay.list_gateways().next().is_some());
-    // A relay that both list becomes one candidate with the gateways of both.
-    relays.sort_by_key(|relay| relay.contact);
-    relays.dedup_by(|later, earlier| {
-        let is_same = later.contact == earlier.contact;
-        if is_same {
-            later.alternatives.retain(|endpoint| !earlier.alternatives.contains(endpoint));
-            earlier.alternatives.append(&mut later.alternatives);
-        }
-        is_same
-    });
-    if relays.is_empty() { Err("no-gateway") } else { Ok((access, trust)) }
+    access.bootstrap.merge_gateways(manifest);
+    if access.bootstrap.relays.is_empty() { Err("no-gateway") } else { Ok((access, trust)) }
 }
 
 /// Returns the ticket of the short link in `text`.

@@ -21,8 +21,11 @@ const REJOIN_TIMEOUT: Duration = Duration::from_secs(3);
 fn create_host(shared: &mut Shared, now: Now, index: u32, instance: u32) -> EmulatedHost<ViewerNode> {
     let (context, entropy) = (&shared.context, shared.entropy.fork());
     let zone = context.deployment.topology.get_zone(index);
-    let access = shared.credentials.take_ticket(context, index);
+    let mut access = shared.credentials.take_ticket(context, index);
     let is_browser = context.plan.is_browser(Member::Viewer(index));
+    if is_browser {
+        access.bootstrap.merge_gateways(context.deployment.get_manifest());
+    }
     let browser = is_browser
         .then(|| Browser::new(&access.bootstrap, ViewerNode::trust, shared.entropy.fork()).with_standby_tunnels());
     let config = ViewerConfig { access, trust: None, zone, last_position: None };

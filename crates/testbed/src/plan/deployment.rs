@@ -136,7 +136,8 @@ impl Deployment {
             .expect("the organization has just signed the manifest")
     }
 
-    fn get_manifest(&self) -> &Manifest {
+    /// Returns the manifest, which is also that of the pages' site.
+    pub fn get_manifest(&self) -> &Manifest {
         self.trust.manifest().expect("the deployment's trust has a manifest")
     }
 
