@@ -43,6 +43,8 @@ const MAX_CLIENT_MESSAGE_RATE: f64 = 20.0;
 const GRANT_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// A draining relay stops after this time even if peers remain.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(4);
+/// Enrolled relays leave in groups, whose viewers the few listed ones admit at a limited rate.
+const ENROLLED_DRAIN_TIMEOUT: Duration = Duration::from_secs(25);
 
 /// The settings of one worker.
 #[derive(Clone, Debug)]
@@ -190,7 +192,8 @@ impl RelayNode {
     /// Refuses new clients and asks all peers to move. They are served until they have.
     pub fn start_drain(&mut self, now: Now) {
         if self.drain_deadline.is_none() {
-            self.drain_deadline = Some(now.instant + DRAIN_TIMEOUT);
+            let timeout = if self.enrollment.is_enrolled() { ENROLLED_DRAIN_TIMEOUT } else { DRAIN_TIMEOUT };
+            self.drain_deadline = Some(now.instant + timeout);
             self.peers.keys().for_each(|link| self.endpoint.send(*link, &Message::create_refusal(Refusal::Draining)));
         }
     }

@@ -65,13 +65,33 @@ fn forty_relays_take_viewers_within_10_s_and_drain_together_without_a_lost_frame
     network.run_for(10_000);
     assert!(!list_viewer_counts(&network).contains(&0), "{:?}", list_viewer_counts(&network));
 
+    drain_enrolled_relays(&mut network, 4500);
+    assert_eq!(network.enrolled.len(), 0);
+    assert_playback(&network, Duration::from_millis(500));
+}
+
+/// Drains all enrolled relays for `duration_ms`, and removes each when it has drained, which must not be by a timeout.
+fn drain_enrolled_relays(network: &mut Network, duration_ms: u64) {
     let now = network.now;
     network.enrolled.iter_mut().for_each(|relay| relay.node.start_drain(now));
-    for _ in 0..45 {
+    for _ in 0..duration_ms / 100 {
         network.run_for(100);
         let drained_relays = network.enrolled.extract_if(.., |relay| relay.node.is_drained());
         drained_relays.for_each(|relay| assert_eq!(relay.node.get_stats().counters.get("drain_timeout"), 0));
     }
+}
+
+#[test]
+fn draining_relays_serve_their_viewers_until_the_listed_ones_admit_them() {
+    let (mut network, _) = start_shared_broadcast(EXPIRY);
+    let addresses = list_enrolled_addresses(&network);
+    let hosts = network.viewers.iter().map(|viewer| &viewer.host);
+    let affected_hosts = hosts.filter(|host| host.node.get_relay().is_some_and(|relay| addresses.contains(&relay)));
+    network.blocked_addresses = affected_hosts.map(|host| host.address).collect();
+    drain_enrolled_relays(&mut network, 10_000);
+    assert!(!network.enrolled.is_empty());
+    network.blocked_addresses.clear();
+    drain_enrolled_relays(&mut network, 14_000);
     assert_eq!(network.enrolled.len(), 0);
     assert_playback(&network, Duration::from_millis(500));
 }

@@ -66,6 +66,8 @@ pub struct Network {
     pub publisher: Host<PublisherNode>,
     pub viewers: Vec<Viewer>,
     pub parties: Vec<Host<CallNode>>,
+    /// The sources whose datagrams no listed relay receives.
+    pub blocked_addresses: BTreeSet<SocketAddr>,
     listed_identities: Vec<Identity>,
     roster: (Host<RosterNode>, MemoryStorage),
     in_flight: Inboxes,
@@ -128,6 +130,7 @@ impl Network {
             publisher: create_host(publisher, get_address(201)),
             viewers: Vec::new(),
             parties: Vec::new(),
+            blocked_addresses: BTreeSet::new(),
             listed_identities,
             roster: (create_host(roster, contact.address), MemoryStorage::default()),
             in_flight: Inboxes::new(),
@@ -219,6 +222,12 @@ impl Network {
                 self.publisher.node.handle_job_result(now, job.run());
             }
             self.publisher.run_turn(now, arrivals, &mut self.in_flight);
+            for relay in &self.listed {
+                arrivals
+                    .entry(relay.address)
+                    .or_default()
+                    .retain(|(source, _)| !self.blocked_addresses.contains(source));
+            }
             for relay in self.listed.iter_mut().chain(&mut self.enrolled) {
                 relay.run_turn(now, arrivals, &mut self.in_flight);
             }

@@ -54,6 +54,10 @@ pub(super) struct EnrollmentService {
 }
 
 impl EnrollmentService {
+    pub fn is_enrolled(&self) -> bool {
+        self.own_record.is_some()
+    }
+
     pub fn new(config: &RelayConfig) -> Self {
         let own_record = config.trust.enrolled_relays().find_record(&config.identity.public().signing).cloned();
         let seed = u64::from_le_bytes(blindrelay_proto::id::truncate(&config.identity.public().exchange.0));
