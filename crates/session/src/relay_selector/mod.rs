@@ -521,6 +521,7 @@ impl RelaySelector {
         let proven_links = self.links.iter().filter(|link| link.monitor.is_proven());
         let newest_progress = proven_links.map(|link| link.monitor.last_progress).max().unwrap_or_default();
         for link in &mut self.links {
+            let Some(status) = endpoint.get_status(link.id) else { continue };
             let ping_delay = match link.state {
                 // A trial without media needs the pings to measure its loss.
                 LinkState::Trial if self.role.get_stall_timeout().is_none() => FAST_PING_DELAY,
@@ -531,14 +532,15 @@ impl RelaySelector {
                 _ if are_standbys_idle && link.monitor.estimate_loss().is_some() => IDLE_PING_DELAY,
                 _ => SLOW_PING_DELAY,
             };
-            if link.monitor.set_ping_delay(now, ping_delay) {
+            // A publisher's pin leaves a silent link at once. A longer delay would end the suspicion, and return the pin.
+            let keeps_delay = self.role == SelectorRole::Publisher
+                && link.monitor.is_proven()
+                && link.monitor.find_failure(now, &status) == Some(FailoverReason::Silence);
+            if !keeps_delay && link.monitor.set_ping_delay(now, ping_delay) {
                 endpoint.set_ping_delay(link.id, ping_delay);
             }
             let previous_suspicion = link.monitor.get_suspicion();
-            endpoint
-                .get_status(link.id)
-                .into_iter()
-                .for_each(|status| link.monitor.update(now, status, newest_progress));
+            link.monitor.update(now, status, newest_progress);
             if link.monitor.get_suspicion() != previous_suspicion {
                 let reason = link.monitor.get_suspicion().map(|(reason, _)| reason);
                 tracing::debug!(link = ?link.id, ?reason, "the suspicion about the link changed");

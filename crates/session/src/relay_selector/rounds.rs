@@ -46,10 +46,11 @@ impl Search {
         self.is_throttled = false;
     }
 
-    /// Follows the `poll_interval` in the answer to a handshake of `started_at`.
+    /// Follows the `poll_interval` in the answer to a handshake of `started_at`. The next round asks another zone, which
+    /// costs a browser a TLS handshake, so it waits as long as P5 allows.
     pub fn apply_poll_interval(&mut self, started_at: Instant, poll_interval: Duration) {
         if poll_interval > ROUND_INTERVAL * 3 {
-            self.next_round = self.next_round.max(started_at + poll_interval.min(MAX_POLL_DELAY));
+            self.next_round = self.next_round.max(started_at + MAX_POLL_DELAY);
             self.is_throttled = true;
         }
     }

@@ -209,14 +209,14 @@ fn audience_of_a_stalled_publisher_subscribes_nowhere_and_starts_few_handshakes(
     }
 }
 
-/// Starts a viewer among ten relays in zones of `zone_size`. The first `stalled_count` then stall, and state the longest poll interval.
-fn stall_crowded_relays(seed: u64, zone_size: usize, stalled_count: usize) -> Network {
+/// Starts a viewer among ten relays in zones of `zone_size`. The first `stalled_count` then stall, and state `poll_interval_ms`.
+fn stall_crowded_relays(seed: u64, zone_size: usize, stalled_count: usize, poll_interval_ms: u16) -> Network {
     let mut network = Network::new(SelectorRole::Viewer, 10, seed);
     network.set_zones(zone_size);
     network.run_for_ms(2000);
     for relay in &mut network.relays[..stalled_count] {
         set_supply(relay, Supply::Stalled);
-        relay.poll_interval_ms = u16::MAX;
+        relay.poll_interval_ms = poll_interval_ms;
     }
     network.max_gap = Duration::ZERO;
     network
@@ -225,7 +225,7 @@ fn stall_crowded_relays(seed: u64, zone_size: usize, stalled_count: usize) -> Ne
 #[test]
 fn viewer_of_crowded_relays_starts_one_handshake_in_the_first_1500_ms_of_a_stall() {
     for seed in SEEDS {
-        let mut network = stall_crowded_relays(seed, 10, 10);
+        let mut network = stall_crowded_relays(seed, 10, 10, if seed % 2 == 0 { 400 } else { u16::MAX });
         let initial_count = network.attempted_links.len();
         let counts = [1500, 1700].map(|duration_ms| {
             network.run_for_ms(duration_ms);
@@ -238,7 +238,7 @@ fn viewer_of_crowded_relays_starts_one_handshake_in_the_first_1500_ms_of_a_stall
 #[test]
 fn no_poll_interval_keeps_a_viewer_in_a_stalled_zone() {
     for seed in SEEDS {
-        let mut network = stall_crowded_relays(seed, 5, 5);
+        let mut network = stall_crowded_relays(seed, 5, 5, u16::MAX);
         network.run_for_ms(4000);
         assert!(matches!(network.get_healthy_relays()[..], [5..10]), "seed {seed}");
         assert!(network.max_gap <= Duration::from_millis(1800), "seed {seed}: {:?}", network.max_gap);

@@ -154,9 +154,7 @@ fn calls_keep_p5_when_two_relays_narrow_in_turn() {
 }
 
 /// Forging costs a real relay so much CPU time that its links seem narrow at first. It still forwards probes afterwards.
-/// Only the return of the video is late, on one seed. Everything else is asserted first.
 #[test]
-#[should_panic(expected = "P5 is missed in part, on 1 of 20 seeds")]
 fn calls_leave_an_altering_relay_at_once_and_do_not_return() {
     let tail = "link.sick = { rtt_ms = 20, bandwidth_kbps = 400 }
         event = [{ at_s = 5, action = 'tamper', target = 'relay:zone', mode = 'alter', percent = 100, replace = true },

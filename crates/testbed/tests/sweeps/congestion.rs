@@ -273,3 +273,14 @@ fn joiners_that_stall_during_a_large_keyframe_play_within_3_s() {
     );
     assert_sweep_passes(&text, &FaultConfig::default());
 }
+
+#[test]
+fn video_returns_within_3_s_after_a_period_of_heavy_loss_at_the_relay() {
+    let text = "name = 'loss'\nseed = 1\nduration_s = 18\ncluster = { relay_count = 1, roster_count = 1 }
+        media.m = { audio_kbps = 24, video_kbps = 200 }
+        link.l = { loss_percent = 5, rtt_ms = 20 }\nlink.lossy = { loss_percent = 50, rtt_ms = 20 }
+        network = { backbone = 'l', publisher = 'l', clients = { l = 1 } }
+        broadcast = [{ name = 'b', media = 'm', ramp_s = 1, viewer_count = 20 }]
+        event = [{ at_s = 5, action = 'set_link', target = 'relay:all', link = 'lossy', duration_s = 4 }]";
+    assert_sweep_passes(text, &FaultConfig::default());
+}

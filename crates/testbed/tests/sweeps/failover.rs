@@ -165,6 +165,17 @@ fn ingest_relay_that_forges_some_replies_delays_no_join() {
     assert_p5_holds_on_200_seeds(include_str!("../known-issues/forged-replies.toml"));
 }
 
+#[test]
+fn publisher_does_not_return_to_its_dead_ingest_relay() {
+    let text = "name = 'failover'\nseed = 1\nduration_s = 9\ncluster = { relay_count = 3, roster_count = 1 }
+        media.m = { audio_kbps = 32 }\nlink.l = { rtt_ms = 10 }\nlink.up = { loss_percent = 5, rtt_ms = 30 }
+        network = { backbone = 'l', publisher = 'up', clients = { l = 1 } }
+        broadcast = [{ name = 'b', media = 'm', ramp_s = 1, viewer_count = 9 }]
+        event = [{ at_s = 5, action = 'kill', target = 'relay:ingest' }]
+        expect = { 'viewers.resume_ms.p50' = { max = 420 } }";
+    assert_sweep_passes(text, &FaultConfig::default());
+}
+
 /// One relay loses all others, and the publisher's uplink has room for one copy of the stream.
 fn create_isolation_text(relay_count: u32) -> String {
     format!(

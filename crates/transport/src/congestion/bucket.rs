@@ -58,6 +58,8 @@ const START_DURATION: Duration = Duration::from_secs(1);
 /// multiple of the last limit, a cautious probe exceeds what arrives by at most the first.
 const MAX_PROBE_EXCESS: f64 = 1.25;
 const MAX_CAUTIOUS_RATIO: f64 = 3.0;
+/// A lower delay shows no queue.
+const MAX_JITTER_S: f64 = 0.03;
 /// The rate stops counting as measured when it has grown to this multiple of the last bottleneck.
 const MAX_MEASURED_RATIO: f64 = 2.0;
 
@@ -384,7 +386,10 @@ impl BucketFit {
         } else if previous_rate.min(delivery_rate) > self.limit_rate * MAX_CAUTIOUS_RATIO {
             self.limit_rate = 0.0;
         } else if input.is_cautious && input.probe_demand.is_some() {
-            self.rate = self.rate.min((delivery_rate * MAX_PROBE_EXCESS).max(previous_rate));
+            // A sample holds few trains, so its delivery rate often understates a rate that passed without a queue.
+            let has_passed = input.sample.max_delay_s < MAX_JITTER_S && !input.sample.has_heavy_loss();
+            let passed_rate = if has_passed { delivery_rate.max(previous_rate) } else { delivery_rate };
+            self.rate = self.rate.min((passed_rate * MAX_PROBE_EXCESS).max(previous_rate));
         }
     }
 

@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use blindrelay_proto::Instant;
 
-use super::Controller;
 use super::allocation::{CapMode, VideoRequest, allocate_steps, sum_step_rates};
+use super::episode::Episode;
 use super::remote_budget::RemoteBudget;
 use super::shared_limit::{Demand, EgressDemands, SharedLimit};
 use super::votes::{OVERLOAD_DURATION, UPDATE_INTERVAL, VOTE_DECAY, VOTE_WINDOW, Vote, get_growth};
+use super::{Controller, TARGET_DELAY_S};
 
 /// An overload needs this many links with media, this mean vote, and this many standard deviations of random votes.
 const MIN_LINK_COUNT: usize = 10;
@@ -88,6 +89,7 @@ pub struct EgressBudget {
     /// What the votes have shown; infinite without a shared bottleneck.
     learned_rate: f64,
     tally: Tally,
+    episode: Episode,
     has_overload_votes: bool,
     next_update: Instant,
     decrease_time: Instant,
@@ -116,6 +118,7 @@ impl EgressBudget {
             release_time: Instant::ZERO,
             learned_rate: f64::INFINITY,
             tally: Tally::default(),
+            episode: Episode::default(),
             has_overload_votes: false,
             next_update: Instant::ZERO,
             decrease_time: Instant::ZERO,
@@ -227,6 +230,7 @@ impl EgressBudget {
         if vote.start < self.decrease_time {
             return;
         }
+        self.episode.record_vote(&vote);
         let duration_s = f64::from(vote.duration_s);
         self.tally.count += duration_s;
         self.tally.sum += duration_s * f64::from(vote.weight);
@@ -264,6 +268,9 @@ impl EgressBudget {
         let delivery_rate: f64 = links.iter().map(|(_, link)| link.voter.delivery_rate).sum();
         if links.len() >= MIN_LINK_COUNT && self.has_overload_votes {
             let delay_s = links.iter().map(|(_, link)| link.voter.last_delay_s).sum::<f64>() / links.len() as f64;
+            tracing::debug!(delivery_rate, demand, delay_s, "the links voted for an overload");
+            let is_first = now >= self.recovery_end && self.learned_rate.is_infinite();
+            self.episode.record_decrease(now, is_first, delay_s > TARGET_DELAY_S);
             // Fewer datagrams may suffice. Behind a long queue the links have tried that by themselves.
             if self.is_overloaded(now) || delay_s > MAX_TRIAL_DELAY_S {
                 let bottleneck_rate = delivery_rate.min(demand).min(self.learned_rate);
@@ -272,7 +279,9 @@ impl EgressBudget {
             self.decrease_time = now;
             self.overload_end = now + OVERLOAD_DURATION;
             self.recovery_end = self.overload_end + RECOVERY_DURATION;
-        } else if self.learned_rate > demand * MAX_SPARE_RATIO {
+        } else if (self.learned_rate.is_finite() && self.episode.poll_undo(now))
+            || self.learned_rate > demand * MAX_SPARE_RATIO
+        {
             self.learned_rate = f64::INFINITY;
         } else {
             self.learned_rate *= get_growth(now - self.decrease_time);

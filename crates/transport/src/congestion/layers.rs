@@ -13,6 +13,10 @@ use crate::LinkConfig;
 
 /// A probe succeeds once the layer's rate has arrived for this long, which outlasts a policer's bucket.
 const PROBE_HOLD_S: f64 = 0.5;
+/// A link that loses its video after this long has probably met a brief fault. So its first probe needs no hold if its
+/// trains arrive at this multiple of the demand. Nor does that of a feed that starts without video.
+const MIN_PROVEN_DURATION: Duration = Duration::from_secs(4);
+const MIN_UNHELD_RATIO: f64 = 2.0;
 const SHARED_QUEUE_WEIGHT: f64 = 0.5;
 /// For this long a feed keeps its first layer, unless that needs this multiple of the rate, which is still growing.
 const START_DURATION: Duration = Duration::from_secs(2);
@@ -74,6 +78,8 @@ pub struct LayerSelector {
     continued_layer: u8,
     /// Whether the layer has been lowered since the feed started.
     has_lowered: bool,
+    /// Whether the video was unproven at `lower_time`, or a probe has since overflowed or ended without a hold.
+    needs_hold: bool,
     /// A low-discrepancy sequence, which scales the waits before probes.
     wait_phase: u8,
     /// The link rate that ended the last probe harmlessly, or 0.
@@ -97,6 +103,7 @@ impl LayerSelector {
             proven_layer: 0,
             continued_layer: 0,
             has_lowered: false,
+            needs_hold: false,
             wait_phase: seed,
             narrow_rate: 0.0,
             bottleneck: None,
@@ -118,6 +125,7 @@ impl LayerSelector {
         };
         if layer == 0 {
             self.lower_layer(now, 0);
+            self.probe_time = now;
         }
     }
 
@@ -251,6 +259,7 @@ impl LayerSelector {
             let is_rate_lowered = !matches!(input.change, Change::None | Change::BurstLimit);
             if is_rate_lowered || queue_lag_s > max_lag_s {
                 let is_harmless = input.change == Change::NarrowRate;
+                self.needs_hold |= !is_harmless;
                 self.narrow_rate = if is_harmless { sample.get_link_rate() as f32 } else { 0.0 };
                 self.last_probe_end = sample.now;
                 self.schedule_probe(sample.now, if is_harmless { MAX_HARMLESS_PROBE_WAIT_S } else { MAX_PROBE_WAIT_S });
@@ -294,9 +303,15 @@ impl LayerSelector {
     fn continue_probe(&mut self, input: &LayerInput<'_>, media_share: f64) {
         let Some(layer) = self.find_next_layer() else { return };
         let demand = self.get_rate(layer) / media_share;
+        // The tolerance covers the change of the loss estimate since the rate was capped at the target.
+        let has_reached_target = input.rate >= get_probe_target(demand) * 0.97;
+        let has_room = input.change == Change::None && input.sample.train_rate > demand * MIN_UNHELD_RATIO;
+        if has_reached_target && has_room && !self.needs_hold && self.is_base_layer_only() {
+            self.needs_hold = true;
+            return self.raise_layer(input.sample.now, layer);
+        }
         let Some(hold) = self.hold.as_mut().filter(|_| input.change == Change::None) else {
-            // The tolerance covers the change of the loss estimate since the rate was capped at the target.
-            self.hold = (input.rate >= get_probe_target(demand) * 0.97).then(Hold::default);
+            self.hold = has_reached_target.then(Hold::default);
             return;
         };
         hold.received_length += input.sample.received_length;
@@ -305,17 +320,20 @@ impl LayerSelector {
             return;
         }
         if hold.received_length / hold.duration_s >= demand * (1.0 - input.link_loss) {
-            self.max_layer = layer as u8;
-            self.raise_time = input.sample.now;
-            self.hold = None;
+            self.raise_layer(input.sample.now, layer);
         } else {
             // A sample holds a whole number of trains, so a short hold can miss the rate by one of them.
             *hold = Hold { received_length: hold.received_length / 2.0, duration_s: hold.duration_s / 2.0 };
         }
     }
 
+    fn raise_layer(&mut self, now: Instant, layer: usize) {
+        (self.max_layer, self.raise_time, self.hold) = (layer as u8, now, None);
+    }
+
     fn lower_layer(&mut self, now: Instant, layer: usize) {
         if !self.has_lowered || now > self.raise_time.max(self.lower_time) + STABLE_DURATION {
+            self.needs_hold = self.max_layer > 0 && now < self.lower_time + MIN_PROVEN_DURATION;
             self.lower_time = now;
         }
         self.max_layer = layer as u8;

@@ -4,7 +4,7 @@ use super::TARGET_DELAY_S;
 use super::sample::Sample;
 
 /// The loss that P5 tolerates, plus a margin. Any more counts as an overflow.
-const MAX_LINK_LOSS: f64 = 0.25;
+pub const MAX_LINK_LOSS: f64 = 0.25;
 /// Assumed with the weight of `PRIOR_COUNT` packets, so that a new link protects its first messages.
 const PRIOR_LOSS: f64 = 0.1;
 const PRIOR_COUNT: f64 = 10.0;

@@ -10,6 +10,7 @@ mod audio_path;
 mod bucket;
 mod budget;
 mod delay;
+mod episode;
 mod layers;
 mod loss;
 mod pacer;

@@ -11,6 +11,7 @@ use std::time::Duration;
 use blindrelay_proto::Instant;
 
 use super::allocation::{VideoRequest, allocate_steps, sum_step_rates};
+use super::episode::Episode;
 use super::votes::{OVERLOAD_DURATION, UPDATE_INTERVAL, VOTE_DECAY, Vote, get_growth};
 
 /// A lowest video of up to this multiple of the audio's rate needs no slow start.
@@ -55,14 +56,16 @@ pub struct RemoteBudget {
     /// When the growth began.
     growth_start: Instant,
     decrease_time: Option<Instant>,
-    /// Exponentially decayed counts: of all votes, of those with a queue or an overflow, and of those with an overflow.
+    /// Exponentially decayed counts: of all votes, of those with a queue, and of those with an overflow.
     vote_counts: [f64; 3],
+    episode: Episode,
 }
 
 impl RemoteBudget {
     pub fn record_vote(&mut self, vote: Vote) {
         if self.decrease_time.is_none_or(|time| vote.start >= time + DRAIN_DURATION) {
-            let flags = [true, vote.has_queue || vote.has_overflow, vote.has_overflow];
+            self.episode.record_vote(&vote);
+            let flags = [true, vote.has_queue, vote.has_overflow];
             self.vote_counts.iter_mut().zip(flags).for_each(|(count, flag)| *count += f64::from(flag));
         }
     }
@@ -102,14 +105,18 @@ impl RemoteBudget {
     ) -> bool {
         let [_, has_queue, has_overflow] =
             self.vote_counts.map(|count| count >= MIN_VOTE_COUNT.max(self.vote_counts[0] / 2.0));
+        // A run of losses can take most of a few links' samples.
+        let has_overflow = has_overflow && (has_queue || self.episode.has_heavy_loss());
         let is_starting = matches!(self.phase, Phase::SlowStart(_));
         let delay_sum_s: f64 = delays_s.map(|delay_s| delay_s.min(4.0 * MAX_START_DELAY_S)).sum();
-        let has_queue = has_queue || (is_starting && delay_sum_s > MAX_START_DELAY_S * requests.len() as f64);
-        self.vote_counts = self.vote_counts.map(|count| if has_queue { 0.0 } else { count * (1.0 - VOTE_DECAY) });
+        let must_decrease =
+            has_queue || has_overflow || (is_starting && delay_sum_s > MAX_START_DELAY_S * requests.len() as f64);
+        self.vote_counts = self.vote_counts.map(|count| if must_decrease { 0.0 } else { count * (1.0 - VOTE_DECAY) });
         let base_rate: f64 = requests.iter().map(|request| request.base_rate).sum();
         let step_rates = sum_step_rates(requests);
-        if has_queue {
+        if must_decrease {
             let has_higher_rendition = requests.iter().any(|request| request.held_count > 1);
+            self.episode.record_decrease(now, !self.is_overloaded(now), has_queue || is_starting);
             if (has_overflow || is_starting) && !has_higher_rendition && requests.len() >= MIN_LINK_COUNT {
                 self.phase = Phase::Overflow;
             }
@@ -117,6 +124,9 @@ impl RemoteBudget {
             (self.growth_start, self.decrease_time) = (now, Some(now));
             tracing::debug!(has_overflow, link_count = requests.len(), "the budget of remote viewers decreased");
         } else {
+            if self.episode.poll_undo(now) && self.phase == Phase::Overflow {
+                self.phase = Phase::SlowStart(now - UPDATE_INTERVAL);
+            }
             if self.rate == 0.0 {
                 self.growth_start = now;
             }
@@ -151,7 +161,7 @@ mod tests {
         let mut run_updates = |update_count, has_queue, has_overflow| {
             for _ in 0..update_count {
                 now += UPDATE_INTERVAL;
-                let vote = Vote { weight: 0, duration_s: 0.25, start: now, has_queue, has_overflow };
+                let vote = Vote { start: now, has_queue, has_overflow, ..Vote::default() };
                 (0..4).for_each(|_| budget.record_vote(vote));
                 let mut requests = create_requests(step_counts);
                 budget.limit_requests(now, &mut requests, std::iter::empty());

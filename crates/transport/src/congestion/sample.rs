@@ -16,7 +16,7 @@ const MIN_TRAIN_LENGTH: f64 = 600.0;
 const MIN_DECISIVE_TRAIN_MS: u16 = 50;
 /// A greater rise of the delay is a stall of either end, unless the next report confirms it.
 const MAX_DELAY_STEP_S: f64 = 1.0;
-const HEAVY_LOSS: f64 = 0.4;
+pub const HEAVY_LOSS: f64 = 0.4;
 /// A sample with heavy loss that is longer than this, which is two intervals of reports, spans an outage.
 const MIN_OUTAGE_DURATION_S: f64 = 1.0;
 

@@ -34,7 +34,7 @@ pub fn get_growth(elapsed: Duration) -> f64 {
 }
 
 /// One link's evidence of a shared bottleneck.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Vote {
     /// Positive for it, negative against it, or 0.
     pub weight: i8,
@@ -45,6 +45,9 @@ pub struct Vote {
     /// Whether a queue of `BACKGROUND_DELAY_S` stands, and whether a long one or heavy loss does, that the link does not explain.
     pub has_queue: bool,
     pub has_overflow: bool,
+    /// The sample's packets, and those of them that were lost.
+    pub expected_count: f64,
+    pub lost_count: f64,
 }
 
 /// The part of a link's controller that votes.
@@ -95,6 +98,8 @@ impl Voter {
             start: sample.start,
             has_queue: sample.has_small_share() && standing_delay_s > BACKGROUND_DELAY_S,
             has_overflow: sample.has_small_share() && (weight == CERTAIN_WEIGHT || sample.has_heavy_loss()),
+            expected_count: sample.expected_count,
+            lost_count: sample.lost_count,
         })
     }
 }
