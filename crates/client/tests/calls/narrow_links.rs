@@ -50,6 +50,31 @@ fn measure_recoveries(delay_s: usize) -> impl Iterator<Item = usize> {
     })
 }
 
+/// Asserts that a call gets 99% of its audio once both parties are `rtt_ms` from their relays, as behind long queues.
+fn assert_distant_audio_arrives(rtt_ms: f64, loss_percent: f64) {
+    let link = LinkProfile { rtt_ms, loss_percent, ..LinkProfile::default() };
+    for seed in 0..6 {
+        let mut network = Network::with_listener_link(2, 1, link, seed);
+        network.add_caller(link);
+        exchange_audio(&mut network, 20);
+        let percentage = exchange_audio(&mut network, 60);
+        let stale_count = network.parties[CALLER].node.node().counters().get("frame_stale");
+        assert!(percentage >= 99, "{percentage}% of the audio arrives, and {stale_count} frames count as stale");
+    }
+}
+
+#[test]
+#[should_panic(expected = "count as stale")]
+fn repaired_audio_stays_fresh_if_both_parties_have_round_trips_of_700_ms() {
+    assert_distant_audio_arrives(700.0, 8.0);
+}
+
+#[test]
+#[should_panic(expected = "count as stale")]
+fn audio_stays_fresh_if_both_parties_have_round_trips_of_800_ms() {
+    assert_distant_audio_arrives(800.0, 0.0);
+}
+
 #[test]
 fn audio_does_not_yield_to_a_download() {
     let percentages = Vec::from_iter((0..6).map(|seed| {

@@ -238,6 +238,17 @@ fn transfer_stays_within_the_rate_that_audio_leaves() {
     assert!(rate_kbps >= 75, "rate_kbps is {rate_kbps}");
 }
 
+/// Alone, the audio needs half of the round trip and one step of 20 ms.
+#[test]
+#[should_panic(expected = "the transfer delays the audio")]
+fn transfer_adds_under_100_ms_to_the_delay_of_the_audio() {
+    for bandwidth_kbps in [2000.0, 1500.0, 1000.0, 700.0] {
+        let link = LinkProfile { bandwidth_kbps, rtt_ms: 40.0, ..LinkProfile::default() };
+        let [_, _, delay_ms] = measure_transfer_beside_audio(link, 0);
+        assert!(delay_ms < 140, "the transfer delays the audio to {delay_ms} ms at {bandwidth_kbps} kbit/s");
+    }
+}
+
 fn check_transfer_under_jitter(jitter_ms: f64) {
     for seed in 0..3 {
         let link = LinkProfile { bandwidth_kbps: 2000.0, rtt_ms: 40.0, jitter_ms, ..LinkProfile::default() };
