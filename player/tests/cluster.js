@@ -105,6 +105,8 @@ export class Cluster {
   siteRequests = [];
   /** Code that the site appends to the script of the player's worker. */
   workerSuffix = "";
+  /** @type {Record<string, number>} The sites serve these values for the numeric constants of their scripts. */
+  scriptConstants = {};
   /** Whether each relay has a gateway process, or serves browsers itself. */
   hasGateways = true;
   /** @type {string[]} The zone of each relay. */
@@ -281,7 +283,8 @@ export class Cluster {
           join(["manifest", "settings.json"].includes(name) ? this.directory : siteDirectory, name),
         );
         response.writeHead(200, { "Content-Type": CONTENT_TYPES[extname(name)] ?? "text/plain" });
-        response.end(basename(name) === "worker.js" ? body + this.workerSuffix : body);
+        const suffix = basename(name) === "worker.js" ? this.workerSuffix : "";
+        response.end(extname(name) === ".js" ? this.#replaceConstants(String(body)) + suffix : body);
       } catch {
         response.writeHead(404).end();
       }
@@ -289,6 +292,13 @@ export class Cluster {
     await once(server.listen(0, "127.0.0.1"), "listening");
     this.#sockets.push(server);
     return `http://127.0.0.1:${/** @type {AddressInfo} */ (server.address()).port}/`;
+  }
+
+  /** @param {string} script */
+  #replaceConstants(script) {
+    return script.replace(/^const (\w+) = [\d_]+;$/gm, (line, name) =>
+      name in this.scriptConstants ? `const ${name} = ${this.scriptConstants[name]};` : line,
+    );
   }
 
   /** @param {string} args */

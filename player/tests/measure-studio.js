@@ -70,7 +70,7 @@ async function measureReload(studio, audience) {
   const playingCount = countLines();
   const shownAudience = await studio.page.innerText("#figures");
   await studio.reloadPage();
-  // An editor needs this long for the passphrase.
+  // An editor needs this long to notice the reload.
   await sleep(3000);
   const clickTime = Date.now();
   await studio.pressButton("Go live again");

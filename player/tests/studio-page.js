@@ -30,11 +30,10 @@ export class StudioPage extends CallPage {
     await this.waitForState("live", "On air");
   }
 
-  /** Reloads the page during a broadcast, and enters the passphrase. */
+  /** Reloads the page during a broadcast. */
   async reloadPage() {
     await this.page.reload();
-    await this.waitForState("locked", "Your broadcast was interrupted");
-    await this.page.fill("#passphrase", PASSPHRASE);
+    await this.waitForState("unlocked", "Your broadcast was interrupted");
   }
 
   /** @param {string} name Saves a screenshot under this name if SCREENSHOT_DIRECTORY is set. */

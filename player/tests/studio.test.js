@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { after, test } from "node:test";
 
 import { PlayerPage } from "./browser.js";
-import { CallPage, LAPTOP, PHONE, REPORTER, SOURCE, launchChromium } from "./call-page.js";
+import { CallPage, LAPTOP, PASSPHRASE, PHONE, REPORTER, SOURCE, launchChromium } from "./call-page.js";
 import { BINARY, Cluster, PLAYER_DIRECTORY, Process, waitUntil } from "./cluster.js";
 import { StudioPage } from "./studio-page.js";
 
@@ -160,6 +160,75 @@ test("an editor replaces a broadcast, stays on air when hidden or reloaded, and 
   await studio.goLive();
   await cluster.startPublisher();
   await studio.waitForState("superseded", "Another broadcast has replaced yours");
+});
+
+test("the studio encodes three renditions, and answers keyframe requests", async (context) => {
+  const cluster = await startStudioCluster(context);
+  // A still picture keeps the first bitrate and its size, so every later keyframe is a requested one.
+  cluster.scriptConstants = { INITIAL_BITRATE: 2e6, KEYFRAME_INTERVAL_MS: 1e9 };
+  const player = await openPlayer(context, await cluster.createLink("ada"));
+  const studio = (await StudioPage.openStudio(browser, cluster)).closeAfter(context);
+  await studio.goLive();
+  await waitForColors(player, EDITOR.colors);
+  await waitUntil(
+    () => studio.page.locator("#shares th").allInnerTexts(),
+    (labels) => String(labels) === "360p,360p,180p,No video,Stalled",
+  );
+  await studio.waitForText("#health", "Your connection");
+  await player.page.selectOption("#quality", "Audio only");
+  await waitUntil(
+    () => studio.page.innerText("#shares"),
+    (text) => /No video\s+100%/.test(text),
+  );
+  await player.page.selectOption("#quality", "Automatic");
+  await player.waitForProgress();
+});
+
+test("a question behind a full list outlasts a reload, and a crash or a lock needs the passphrase", async (context) => {
+  const cluster = await startStudioCluster(context);
+  cluster.scriptConstants = { MAX_LISTED_COUNT: 1 };
+  const studio = (await StudioPage.openStudio(browser, cluster)).closeAfter(context);
+  await studio.pressButton("Announce");
+  const askQuestion = async (/** @type {string} */ name, /** @type {string} */ expectedState) => {
+    const player = await openPlayer(context, await cluster.createLink(name));
+    await player.page.click("#ask");
+    await player.page.fill("#question", `From ${name}`);
+    await player.page.click("#send-question");
+    await player.waitForText("#question-state", expectedState);
+    return player;
+  };
+  await askQuestion("ada", "has received");
+  const waiting = await askQuestion("bob", "in the queue");
+  await studio.waitForText("#question-state", "The list is full. Remove some to get the next. 1 more");
+  await studio.reloadPage();
+  await studio.pressButton("Announce again");
+  await studio.waitForState("announced", "Announced");
+  await studio.waitForText("#question-list", "From ada");
+  await waiting.waitForText("#question-state", "in the queue");
+  await studio.pressButton("Remove");
+  await studio.waitForText("#question-list", "From bob");
+  await waiting.waitForText("#question-state", "has received");
+
+  const resumeWithPassphrase = async () => {
+    await studio.waitForState("locked", "Your broadcast was interrupted");
+    await studio.page.fill("#passphrase", PASSPHRASE);
+    await studio.pressButton("Announce again");
+    await studio.waitForState("announced", "Announced");
+  };
+  await studio.pressButton("Lock");
+  await resumeWithPassphrase();
+  // The end of the service worker, as in a crash of the browser, leaves only what is stored.
+  await studio.reloadPage();
+  const session = await studio.page.context().newCDPSession(studio.page);
+  await session.send("ServiceWorker.enable");
+  await session.send("ServiceWorker.stopAllWorkers");
+  await studio.page.reload();
+  await resumeWithPassphrase();
+  await studio.pressButton("Cancel");
+  await waitUntil(
+    () => studio.page.evaluate(async (url) => (await import(url)).getHeldKey(), "/studio/held-key.js"),
+    (key) => key === undefined,
+  );
 });
 
 /** Runs in a page: records whether `toneHz` has been at the output, and the guest's blue at the right edge of the canvas. */

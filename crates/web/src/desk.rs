@@ -60,7 +60,7 @@ impl Desk {
     /// Opens a reporter's credential, without invites. An unencrypted one gets `passphrase`.
     #[wasm_bindgen(constructor)]
     pub fn new(credential_text: &str, passphrase: &str, manifest_text: &str) -> Result<Self, String> {
-        Ok(Self::open(credential_text, passphrase, manifest_text, |role| role == Role::Reporter)?)
+        Ok(Self::open(|| open_credential(credential_text, passphrase), manifest_text, |role| role == Role::Reporter)?)
     }
 
     /// Returns the credential's text under its passphrase.
@@ -183,14 +183,14 @@ impl Desk {
 }
 
 impl Desk {
+    /// `open_signer` returns the signer, and the credential's text under its passphrase.
     pub(crate) fn open(
-        credential_text: &str,
-        passphrase: &str,
+        open_signer: impl FnOnce() -> Result<(Signer, String), &'static str>,
         manifest_text: &str,
         is_expected_role: fn(Role) -> bool,
     ) -> Result<Self, &'static str> {
         let trust = read_site_trust(manifest_text)?;
-        let (signer, encrypted_credential) = open_credential(credential_text, passphrase)?;
+        let (signer, encrypted_credential) = open_signer()?;
         let credential = trust.verify_credential(&signer.credential, get_wall()).map_err(get_refusal_name)?;
         if !is_expected_role(credential.role) {
             return Err("wrong-role");

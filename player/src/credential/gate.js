@@ -30,6 +30,8 @@ const FIELDS_MARKUP = /* HTML */ `
  * @property {string} removalQuestion
  * @property {() => Promise<unknown>} startAudio Is called within the user's action.
  * @property {(hasReadableInvites: boolean, buttonId: string | undefined) => Promise<void>} handleOpened
+ * @property {() => Promise<Uint8Array | undefined>} [getHeldKey] Returns what opens the credential without its passphrase.
+ * @property {() => Promise<unknown>} [discardHeldKey]
  */
 
 export class CredentialGate {
@@ -38,6 +40,8 @@ export class CredentialGate {
   /** The secrets in the link of `dev`. */
   fragment = takeFragment();
   #form = getElement("gate", HTMLFormElement);
+  /** @type {Uint8Array | undefined} */
+  #heldKey;
   #worker;
   #page;
 
@@ -60,7 +64,10 @@ export class CredentialGate {
         this.showState(await deleteRecord().then(() => "set-up", String));
       }
     };
-    getElement("lock", HTMLElement).onclick = () => location.reload();
+    getElement("lock", HTMLElement).onclick = async () => {
+      await page.discardHeldKey?.();
+      location.reload();
+    };
   }
 
   /** Shows the state in which the page starts. */
@@ -87,11 +94,12 @@ export class CredentialGate {
       setShown(`${id}-field`, isShown);
       getElement(id, HTMLInputElement).disabled = !isShown;
     }
-    setShown("gate-buttons", fields.passphrase || name === "demo");
+    setShown("gate-buttons", fields.passphrase || name === "demo" || name === "unlocked");
     setShown("forget", name === "locked");
+    setShown("lock", name === "unlocked");
     setShown("gate", true);
     setShown("call", false);
-    this.#form.querySelector(/** @type {"input"} */ ("input:enabled"))?.focus();
+    this.#form.querySelector(/** @type {"input"} */ (name === "unlocked" ? "button" : "input:enabled"))?.focus();
   }
 
   async #findFirstState() {
@@ -112,7 +120,8 @@ export class CredentialGate {
     if (!(await lockRecord())) {
       return "other-tab";
     }
-    return loadRecord().then((record) => (record ? "locked" : "set-up"), String);
+    this.#heldKey = await this.#page.getHeldKey?.();
+    return loadRecord().then((record) => (!record ? "set-up" : this.#heldKey ? "unlocked" : "locked"), String);
   }
 
   /** @param {string | undefined} buttonId */
@@ -124,8 +133,12 @@ export class CredentialGate {
     try {
       [hasReadableInvites] = await Promise.all([this.#openCredential(), this.#page.startAudio()]);
     } catch (error) {
+      if (document.body.dataset.state === "unlocked") {
+        this.showState("locked");
+      }
       return setText("gate-notice", this.#page.describeError(error));
     } finally {
+      this.#heldKey?.fill(0);
       buttons.forEach((button) => (button.disabled = false));
     }
     this.#form.reset();
@@ -139,6 +152,9 @@ export class CredentialGate {
   /** Returns whether the stored invites were readable. Throws the name of an error. */
   async #openCredential() {
     const getValue = (/** @type {string} */ id) => getElement(id, HTMLInputElement).value;
+    if (document.body.dataset.state === "unlocked" && this.#heldKey) {
+      return this.#worker.callMethod("unlockCredential", this.#heldKey);
+    }
     if (document.body.dataset.state === "locked") {
       return this.#worker.callMethod("unlockCredential", getValue("passphrase"));
     }

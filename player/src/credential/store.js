@@ -8,6 +8,8 @@ import { HAS_WEB_TRANSPORT } from "../driver.js";
 import { fetchManifest } from "../site.js";
 import { loadRecord, saveRecord } from "../storage.js";
 
+/** @typedef {string | Uint8Array} Secret A passphrase, or the key that a studio has held. */
+
 /** @template {Desk} [PageDesk=Desk] The class of the page's own module. */
 export class CredentialStore {
   /** @type {PageDesk | undefined} */
@@ -25,9 +27,9 @@ export class CredentialStore {
       await this.#saveDesk();
     },
     /** Opens the stored credential, and returns whether its invites were readable. It has none otherwise. */
-    unlockCredential: async (/** @type {string} */ passphrase) => {
+    unlockCredential: async (/** @type {Secret} */ secret) => {
       const record = await loadRecord();
-      await this.#openCredential(record?.credential ?? "", passphrase);
+      await this.#openCredential(record?.credential ?? "", secret);
       try {
         this.desk.loadLists(record.lists);
         return true;
@@ -54,7 +56,7 @@ export class CredentialStore {
   /**
    * @param {PartyHost} host
    * @param {Promise<unknown>} loading Of the WebAssembly module.
-   * @param {(credential: string, passphrase: string, manifest: string) => PageDesk} createDesk
+   * @param {(credential: string, secret: Secret, manifest: string) => PageDesk} createDesk
    */
   constructor(host, loading, createDesk) {
     this.#host = host;
@@ -86,11 +88,11 @@ export class CredentialStore {
 
   /**
    * @param {string} credential
-   * @param {string} passphrase
+   * @param {Secret} secret
    */
-  async #openCredential(credential, passphrase) {
+  async #openCredential(credential, secret) {
     const [manifest] = await Promise.all([fetchManifest(), this.#loading]);
-    this.#desk = this.#createDesk(credential, passphrase, manifest);
+    this.#desk = this.#createDesk(credential, secret, manifest);
   }
 
   async #saveDesk() {

@@ -10,7 +10,11 @@ import loadModule, { Desk } from "./module.js";
 
 const host = new PartyHost();
 const loading = fetchFile("desk/module_bg.wasm").then((bytes) => loadModule({ module_or_path: bytes }));
-const store = new CredentialStore(host, loading, (...texts) => new Desk(...texts));
+const store = new CredentialStore(
+  host,
+  loading,
+  (credential, secret, manifest) => new Desk(credential, String(secret), manifest),
+);
 
 /** Each throws the name of a state. */
 export const methods = {

@@ -61,8 +61,9 @@ export class BroadcastHost {
       this.runCommand((publisher) => publisher.setInfo(...info)),
     sendCaption: (/** @type {string} */ text, /** @type {number} */ durationMs) =>
       this.runCommand((publisher) => publisher.sendCaption(text, durationMs)),
-    takeQuestions: (/** @type {number} */ maxCount) =>
-      /** @type {Question[]} */ (this.#publisher?.takeQuestions(Math.max(0, maxCount)) ?? []),
+    listQuestions: () => /** @type {Question[]} */ (this.#publisher?.listQuestions() ?? []),
+    confirmQuestion: (/** @type {Question} */ { asker, text }) =>
+      this.runCommand((publisher) => publisher.confirmQuestion(Uint8Array.from(asker), text)),
     setMuted: (/** @type {Question["asker"]} */ asker, /** @type {boolean} */ isMuted) =>
       this.runCommand((publisher) => publisher.setMuted(Uint8Array.from(asker), isMuted)),
     takeOver: () => this.runCommand((publisher) => publisher.takeOver()),
@@ -140,6 +141,8 @@ export class BroadcastHost {
     switch (event.type) {
       case "keyframeRequest":
         return this.#program?.uplink.requestKeyframe();
+      case "question":
+        return postEvents([event]);
       case "bitrate":
         return this.#program?.budget.recordEstimate(performance.now(), event.bitsPerSecond);
       case "carrier":

@@ -11,6 +11,7 @@ import { getElement, setText } from "../dom.js";
 import { WorkerClient } from "../rpc.js";
 import { BroadcastView } from "./broadcast-view.js";
 import { GuestView } from "./guest-view.js";
+import { getHeldKey, setHeldKey } from "./held-key.js";
 import { Notes } from "./notes.js";
 import { Program } from "./program.js";
 import { QuestionView } from "./question-view.js";
@@ -22,6 +23,11 @@ import { TextView } from "./text-view.js";
 /** @typedef {WorkerClient<typeof methods, StudioEvent>} StudioWorker */
 
 const PAGE_UPDATE_INTERVAL_MS = 250;
+/** @type {[string, string]} */
+const INTERRUPTED_TEXTS = [
+  "Your broadcast was interrupted",
+  "The audience is waiting. It continues with the same devices.",
+];
 const RESUME_LABELS = { idle: "", announced: "Announce again", live: "Go live again" };
 
 getElement("controls", HTMLElement).insertAdjacentHTML("afterbegin", TOGGLES_MARKUP);
@@ -42,24 +48,27 @@ const interrupted = { ...session };
 const gate = new CredentialGate(worker, {
   stateTexts: {
     ...STATE_TEXTS,
-    ...(interrupted.mode !== "idle" && {
-      locked: ["Your broadcast was interrupted", "The audience is waiting. It continues with the same devices."],
-    }),
+    ...(interrupted.mode !== "idle" && { locked: INTERRUPTED_TEXTS, unlocked: INTERRUPTED_TEXTS }),
   },
   describeError,
   removalQuestion: "Remove the credential and the guest’s link from this browser?",
   startAudio: () => devices.startAudio(),
   handleOpened: (_hasReadableInvites, buttonId) => openStudio(buttonId === "resume"),
+  getHeldKey: async () => (interrupted.mode === "idle" ? undefined : getHeldKey()),
+  discardHeldKey: () => ((mayHoldKey = false), setHeldKey(undefined)),
 });
 /** @type {Content | undefined} */
 let programContent;
 let isOpen = false;
+/** It is false in a trial, and once the editor has locked the studio. */
+let mayHoldKey = true;
 let lastPageUpdate = 0;
 
 /** @param {boolean} resumes */
 async function openStudio(resumes) {
   if (document.body.dataset.state === "demo") {
     // A trial has no stored credential to return to after a reload.
+    mayHoldKey = false;
     history.replaceState(null, "", `#${gate.fragment}`);
   }
   guest.callUrl = gate.callUrl;
@@ -77,6 +86,13 @@ async function openStudio(resumes) {
     broadcast.showState();
   }
   await guest.loadInvite();
+}
+
+/** Lets the key outlast a reload while there is a broadcast, and no longer. */
+async function updateHeldKey() {
+  const key = await worker.callMethod("exportKey");
+  (await setHeldKey(mayHoldKey && broadcast.mode !== "idle" ? key : undefined))?.fill(0);
+  key.fill(0);
 }
 
 function showNotes() {
@@ -118,9 +134,13 @@ function handleEvent(event) {
       return devices.video.closeDevice("This browser cannot encode the video as H.264. The sound goes on without it.");
     case "publisherState":
       return broadcast.handleState(event);
+    case "question":
+      return questions.takeQuestions();
     case "status":
       broadcast.updateDuration();
-      questions.takeQuestions(event.queuedQuestionCount);
+      updateHeldKey();
+      questions.showQueue(event.queuedQuestionCount);
+      questions.takeQuestions();
       return broadcast.mode === "idle" || status.showStatus(event);
     default:
       return guest.handleEvent(event);
@@ -139,6 +159,7 @@ broadcast.onEnd = () => {
   showNotes();
 };
 broadcast.onChange = () => {
+  updateHeldKey();
   texts.setOnAir(broadcast.isOnAir);
   guest.setProgram(broadcast.mode === "live", broadcast.isOnAir);
   if (broadcast.mode === "idle") {

@@ -13,6 +13,7 @@ export type PublisherEvent =
   | PublisherStateEvent
   | { type: "carrier"; name: string }
   | { type: "keyframeRequest" }
+  | { type: "question" }
   | { type: "bitrate"; bitsPerSecond: number };
 
 export type StatusReport = {
@@ -40,5 +41,6 @@ export type StudioEvent =
   | PublisherStateEvent
   | StatusEvent
   | AirEvent
+  | { type: "question" }
   | { type: "programPictureRequest" }
   | { type: "programVideoFailure" };

@@ -48,20 +48,29 @@ export class QuestionView {
     this.#notes.mutedAskers.forEach((asker) => this.#worker.callMethod("setMuted", asker, true));
   }
 
-  /**
-   * Lists as many of the publisher's questions as there is room for.
-   * @param {number} queuedCount The questions that wait at distributors.
-   */
-  async takeQuestions(queuedCount) {
-    const room = MAX_LISTED_COUNT - this.#notes.questions.length;
+  /** @param {number} queuedCount The questions that wait at distributors. */
+  showQueue(queuedCount) {
+    const isFull = this.#notes.questions.length >= MAX_LISTED_COUNT;
     const queueText = queuedCount > 0 ? `${queuedCount.toLocaleString("en")} more are queued.` : "";
-    setText(
-      "question-state",
-      `${room > 0 ? "" : "The list is full. Remove some to get the next."} ${queueText}`.trim(),
-    );
-    const questions = await this.#worker.callMethod("takeQuestions", room);
-    if (questions.length > 0) {
-      this.#changeNotes({ questions: [...this.#notes.questions, ...questions] });
+    setText("question-state", `${isFull ? "The list is full. Remove some to get the next." : ""} ${queueText}`.trim());
+  }
+
+  /** Lists as many of the publisher's questions as there is room for. An asker gets the receipt once they are stored. */
+  async takeQuestions() {
+    const [unread, { questions, mutedAskers }] = [await this.#worker.callMethod("listQuestions"), this.#notes];
+    // A question is still unread after a reload that came before its receipt.
+    const isListed = (/** @type {Question} */ { asker, text }) =>
+      questions.some((other) => other.text === text && String(other.asker) === String(asker));
+    for (const question of unread) {
+      const isMuted = mutedAskers.some((asker) => String(asker) === String(question.asker));
+      if (questions.length < MAX_LISTED_COUNT && !isListed(question) && !isMuted) {
+        questions.push(question);
+      }
+    }
+    const listed = unread.filter(isListed);
+    if (listed.length > 0) {
+      await this.#changeNotes({});
+      listed.forEach((question) => this.#worker.callMethod("confirmQuestion", question));
     }
   }
 
@@ -90,8 +99,9 @@ export class QuestionView {
 
   /** @param {Partial<Notes>} changes */
   #changeNotes(changes) {
-    Object.assign(this.#notes, changes).applyNotes();
+    const saving = Object.assign(this.#notes, changes).applyNotes();
     this.showNotes();
+    return saving;
   }
 
   /** @param {Notes["questions"][number]} question */

@@ -1,4 +1,6 @@
 //! A publisher's questions: it pulls them from the distributors' queues at a fixed rate, and only while it has room.
+//!
+//! A question gets its receipt when the application takes it. Until then it stays in its queue, and so outlasts the publisher.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -12,7 +14,7 @@ use super::text::normalize_message;
 /// All queues together are asked for `PULL_COUNT` questions at this interval.
 const PULL_INTERVAL: Duration = Duration::from_millis(500);
 const PULL_COUNT: usize = 5;
-/// No more are pulled while the application has not taken this many.
+/// A queue with an unread question is not pulled, so only very many queues, or a hostile one, reach this limit.
 const MAX_UNREAD_COUNT: usize = 100;
 /// A queue that has not answered for this long counts as empty.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -22,9 +24,16 @@ const MAX_RECEIPT_COUNT: usize = 60_000;
 /// An external distributor, or `None` for the embedded one.
 type QueueId = Option<DistributorId>;
 
+struct UnreadQuestion {
+    queue: QueueId,
+    id: QuestionId,
+    question: Question,
+}
+
 #[derive(Default)]
 pub struct Inbox {
-    unread: VecDeque<Question>,
+    unread: VecDeque<UnreadQuestion>,
+    unsent_receipts: BTreeMap<QueueId, Vec<(QuestionId, QuestionState)>>,
     muted: BTreeSet<SubscriberId>,
     /// When each question was received, and the same in that order.
     receipt_times: BTreeMap<QuestionId, Instant>,
@@ -37,8 +46,19 @@ pub struct Inbox {
 }
 
 impl Inbox {
-    pub fn take_question(&mut self) -> Option<Question> {
-        self.unread.pop_front()
+    pub fn list_questions(&self) -> impl Iterator<Item = &Question> {
+        self.unread.iter().map(|unread| &unread.question)
+    }
+
+    /// Removes the unread question at `index`, and queues its receipt.
+    pub fn take_question(&mut self, index: usize) -> Option<Question> {
+        let UnreadQuestion { queue, id, question } = self.unread.remove(index)?;
+        self.unsent_receipts.entry(queue).or_default().push((id, QuestionState::Received));
+        Some(question)
+    }
+
+    pub fn poll_receipts(&mut self) -> Option<(QueueId, Vec<(QuestionId, QuestionState)>)> {
+        self.unsent_receipts.pop_first()
     }
 
     pub fn get_unread_count(&self) -> usize {
@@ -49,7 +69,12 @@ impl Inbox {
     pub fn set_muted(&mut self, asker: SubscriberId, is_muted: bool) {
         if is_muted {
             self.muted.insert(asker);
-            self.unread.retain(|question| question.asker != asker);
+            while let Some(index) = self.unread.iter().position(|unread| unread.id.asker == asker)
+                && let Some(UnreadQuestion { queue, id, .. }) = self.unread.remove(index)
+            {
+                self.receipt_times.remove(&id);
+                self.unsent_receipts.entry(queue).or_default().push((id, QuestionState::Muted));
+            }
         } else {
             self.muted.remove(&asker);
         }
@@ -72,7 +97,8 @@ impl Inbox {
         let mut counts = BTreeMap::new();
         for _ in 0..PULL_COUNT.min(MAX_UNREAD_COUNT.saturating_sub(self.unread.len())) {
             let has_more = |id: &QueueId| self.queues[id].1 > counts.get(id).copied().map_or(0, u32::from);
-            let candidates = self.queues.keys().copied().filter(has_more);
+            let is_read = |id: &QueueId| self.unread.iter().all(|unread| unread.queue != *id);
+            let candidates = self.queues.keys().copied().filter(has_more).filter(is_read);
             let Some(id) = candidates.min_by_key(|id| (*id <= self.last_queue, *id)) else { break };
             *counts.entry(id).or_insert(0_u8) += 1;
             self.last_queue = id;
@@ -80,39 +106,44 @@ impl Inbox {
         Some(counts)
     }
 
-    /// Takes the `batch` of `queue`, and returns the receipts for it. `open` decrypts a question.
+    /// Takes the `batch` of `queue`, and queues the receipts of the questions that it refuses or already has. `open` decrypts a question.
     pub fn handle_batch(
         &mut self,
         now: Instant,
         queue: QueueId,
         batch: QuestionBatch,
         mut open: impl FnMut(&SealedQuestion) -> Option<String>,
-    ) -> Vec<(QuestionId, QuestionState)> {
+    ) {
         self.queues.insert(queue, (now, batch.remaining_count));
         let room = MAX_UNREAD_COUNT.saturating_sub(self.unread.len()).min(PULL_COUNT);
-        let questions = batch.questions.iter().take(room);
-        questions.map(|sealed| (sealed.id, self.receive_question(now, sealed.id, || open(sealed)))).collect()
+        for sealed in batch.questions.iter().take(room) {
+            if let Some(state) = self.receive_question(now, queue, sealed.id, || open(sealed)) {
+                self.unsent_receipts.entry(queue).or_default().push((sealed.id, state));
+            }
+        }
     }
 
+    /// Returns the state of the question, unless it is unread.
     fn receive_question(
         &mut self,
         now: Instant,
+        queue: QueueId,
         id: QuestionId,
         open: impl FnOnce() -> Option<String>,
-    ) -> QuestionState {
+    ) -> Option<QuestionState> {
         if self.receipt_times.contains_key(&id) {
-            return QuestionState::Received;
+            return self.unread.iter().all(|unread| unread.id != id).then_some(QuestionState::Received);
         }
         if self.muted.contains(&id.asker) {
-            return QuestionState::Muted;
+            return Some(QuestionState::Muted);
         }
         // A modified viewer can ask at several distributors. The margin covers the rates of their clocks.
         let mut earlier =
             self.receipt_times.range(QuestionId { nonce: 0, ..id }..=QuestionId { nonce: u64::MAX, ..id });
         if earlier.any(|(_, time)| now < *time + QUESTION_INTERVAL * 3 / 4) {
-            return QuestionState::TooFrequent;
+            return Some(QuestionState::TooFrequent);
         }
-        let Some(text) = open().and_then(|text| normalize_message(&text).ok()) else { return QuestionState::Sending };
+        let Some(text) = open().and_then(|text| normalize_message(&text).ok()) else { return Some(QuestionState::Sending) };
         if self.receipt_order.len() == MAX_RECEIPT_COUNT
             && let Some(oldest) = self.receipt_order.pop_front()
         {
@@ -120,7 +151,7 @@ impl Inbox {
         }
         self.receipt_order.push_back(id);
         self.receipt_times.insert(id, now);
-        self.unread.push_back(Question { asker: id.asker, text });
-        QuestionState::Received
+        self.unread.push_back(UnreadQuestion { queue, id, question: Question { asker: id.asker, text } });
+        None
     }
 }

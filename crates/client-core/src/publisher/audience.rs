@@ -35,9 +35,20 @@ impl PublisherNode {
         self.audience.text.push_caption(now.instant, caption)
     }
 
-    /// Returns the oldest unread question. While 100 are unread, the others stay queued at the distributors.
+    /// Returns the oldest unread question, whose asker is then told that it is received. Until then it stays queued.
     pub fn take_question(&mut self) -> Option<Question> {
-        self.audience.inbox.take_question()
+        self.audience.inbox.take_question(0)
+    }
+
+    /// Iterates over the unread questions, oldest first, for an application that stores them before it confirms them.
+    pub fn list_questions(&self) -> impl Iterator<Item = &Question> {
+        self.audience.inbox.list_questions()
+    }
+
+    /// Takes the unread question of `asker` with `text`, if there is one.
+    pub fn confirm_question(&mut self, asker: SubscriberId, text: &str) {
+        let index = self.list_questions().position(|question| question.asker == asker && question.text == text);
+        index.and_then(|index| self.audience.inbox.take_question(index));
     }
 
     /// Refuses or accepts the questions of `asker`, for the lifetime of this publisher.
@@ -55,24 +66,29 @@ impl PublisherNode {
         self.audience.summaries.compute_total(now, None, |link| fanout.is_subscribed(link))
     }
 
-    /// Takes the `batch` of `distributor`, or of the embedded one, and sends its receipts.
+    /// Takes the `batch` of `distributor`, or of the embedded one.
     pub(super) fn handle_questions(&mut self, now: Now, distributor: Option<DistributorId>, batch: QuestionBatch) {
-        let Some(broadcast) = self.broadcast.as_mut().filter(|_| self.state == PublisherState::Live) else { return };
+        if self.state != PublisherState::Live {
+            return;
+        }
         let (channel, inbox) = (self.connection.stream(), &mut self.audience.inbox);
         let unread_count = inbox.get_unread_count();
-        let receipts = inbox.handle_batch(now.instant, distributor, batch, |sealed| {
+        inbox.handle_batch(now.instant, distributor, batch, |sealed| {
             sealed.open(&channel, &self.signer.identity, &mut self.entropy)
         });
         self.events.extend((unread_count..inbox.get_unread_count()).map(|_| PublisherEvent::QuestionArrived));
-        if receipts.is_empty() {
-            return;
-        }
-        let request = QuestionRequest::Receipts(receipts);
-        match distributor {
-            Some(id) => {
-                self.distributors.send_question_request(now.instant, &mut self.connection.endpoint, id, request)
+    }
+
+    fn send_receipts(&mut self, now: Now) {
+        let Some(broadcast) = &mut self.broadcast else { return };
+        while let Some((distributor, receipts)) = self.audience.inbox.poll_receipts() {
+            let request = QuestionRequest::Receipts(receipts);
+            match distributor {
+                Some(id) => {
+                    self.distributors.send_question_request(now.instant, &mut self.connection.endpoint, id, request)
+                }
+                None => drop(broadcast.sender.distributor.handle_question_request(now, request)),
             }
-            None => drop(broadcast.sender.distributor.handle_question_request(now, request)),
         }
     }
 
@@ -81,6 +97,7 @@ impl PublisherNode {
         if self.state == PublisherState::Live {
             self.send_text(now);
             self.request_summary(now.instant);
+            self.send_receipts(now);
             if self.info().accepts_questions {
                 self.pull_questions(now);
             }

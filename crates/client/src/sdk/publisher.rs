@@ -102,8 +102,8 @@ impl Publisher {
         Ok(self.0.call(move |node, now| node.send_caption(now, caption)).await??)
     }
 
-    /// Returns the oldest unread question, after [`PublisherEvent::QuestionArrived`]. At most 10 arrive each second, and
-    /// none while 100 are unread.
+    /// Returns the oldest unread question, after [`PublisherEvent::QuestionArrived`]. At most 10 arrive each second. Its
+    /// asker is then told that it is received. Until then it stays queued, and holds back those behind it.
     pub async fn take_question(&self) -> Result<Option<Question>, Error> {
         self.0.call(|node, _| node.take_question()).await
     }

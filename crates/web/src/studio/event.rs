@@ -11,6 +11,7 @@ use crate::call::get_refusal_name;
 pub enum StudioEvent {
     PublisherState { name: &'static str, is_ended: bool, incarnation_number: Option<f64> },
     KeyframeRequest,
+    Question,
     Bitrate { bits_per_second: f64 },
 }
 

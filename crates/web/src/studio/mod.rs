@@ -8,11 +8,13 @@ use std::time::Duration;
 use blindrelay_client_core::audience::{BroadcastInfo, Caption};
 use blindrelay_client_core::{PublisherConfig, PublisherEvent, PublisherNode, PublisherState, TrustHolder};
 use blindrelay_e2ee::OutgoingFrame;
-use blindrelay_proto::{Bootstrap, Entropy, Reachable, Role, SubscriberId, UnixTime};
+use blindrelay_proto::{Bootstrap, Entropy, Reachable, Role, Signer, SubscriberId, UnixTime, codec};
 use wasm_bindgen::prelude::*;
+use zeroize::Zeroizing;
 
 use self::event::{QuestionReport, StatusReport, StudioEvent, get_state_name};
 use crate::access::read_manifest;
+use crate::credential::open_credential;
 use crate::desk::Desk;
 use crate::driver::{Driver, export_tunnel_methods};
 use crate::packer::FramePacker;
@@ -23,7 +25,27 @@ const MAX_JOB_DURATION: Duration = Duration::from_millis(4);
 /// Opens a publisher's credential, as the constructor of `Desk` opens a reporter's. Throws the name of a state.
 #[wasm_bindgen(js_name = openStudio)]
 pub fn open_studio(credential_text: &str, passphrase: &str, manifest_text: &str) -> Result<Desk, String> {
-    let desk = Desk::open(credential_text, passphrase, manifest_text, |role| matches!(role, Role::Publisher(_)))?;
+    open_publisher_desk(|| open_credential(credential_text, passphrase), manifest_text)
+}
+
+/// Returns the unlocked credential of `studio`. It must never be stored.
+#[wasm_bindgen(js_name = exportKey)]
+pub fn export_key(studio: &Desk) -> js_sys::Uint8Array {
+    Zeroizing::new(codec::encode(&studio.signer)).as_slice().into()
+}
+
+/// Like `openStudio`, with a result of `exportKey` instead of the passphrase of the stored `credential_text`.
+#[wasm_bindgen(js_name = resumeStudio)]
+pub fn resume_studio(credential_text: String, key: Vec<u8>, manifest_text: &str) -> Result<Desk, String> {
+    let key = Zeroizing::new(key);
+    open_publisher_desk(|| Ok((codec::decode(&key).map_err(|_| "damaged-credential")?, credential_text)), manifest_text)
+}
+
+fn open_publisher_desk(
+    open_signer: impl FnOnce() -> Result<(Signer, String), &'static str>,
+    manifest_text: &str,
+) -> Result<Desk, String> {
+    let desk = Desk::open(open_signer, manifest_text, |role| matches!(role, Role::Publisher(_)))?;
     let roster = desk.trust.manifest().map_or(&[][..], |manifest| &manifest.roster);
     let gateway_count = roster.iter().filter(|node| node.list_gateways().next().is_some()).count();
     if gateway_count > roster.len() / 2 { Ok(desk) } else { Err("no-roster-gateway".into()) }
@@ -139,12 +161,20 @@ impl Publisher {
         self.node.send_caption(self.driver.get_now(), caption).map_err(|error| error.to_string())
     }
 
-    /// Returns the oldest unread questions, at most `max_count`.
-    #[wasm_bindgen(js_name = takeQuestions)]
-    pub fn take_questions(&mut self, max_count: usize) -> Result<JsValue, JsValue> {
-        let questions = std::iter::from_fn(|| self.node.take_question()).take(max_count);
-        let reports = questions.map(|question| QuestionReport { asker: question.asker.0, text: question.text });
+    /// Returns the unread questions, oldest first.
+    #[wasm_bindgen(js_name = listQuestions)]
+    pub fn list_questions(&self) -> Result<JsValue, JsValue> {
+        let reports = (self.node.list_questions())
+            .map(|question| QuestionReport { asker: question.asker.0, text: question.text.clone() });
         Ok(serde_wasm_bindgen::to_value(&Vec::from_iter(reports))?)
+    }
+
+    /// Tells `asker` that its question is received. Call it once that is stored.
+    #[wasm_bindgen(js_name = confirmQuestion)]
+    pub fn confirm_question(&mut self, asker: &[u8], text: &str) {
+        if let Ok(asker) = asker.try_into() {
+            self.node.confirm_question(SubscriberId(asker), text);
+        }
     }
 
     /// Refuses or accepts the questions of `asker`.
@@ -207,6 +237,7 @@ impl Publisher {
             return Some(match self.node.poll_event()? {
                 PublisherEvent::State(state) => self.handle_state(state),
                 PublisherEvent::KeyframeRequested => StudioEvent::KeyframeRequest,
+                PublisherEvent::QuestionArrived => StudioEvent::Question,
                 PublisherEvent::Bitrate { bits_per_second } => {
                     StudioEvent::Bitrate { bits_per_second: bits_per_second as f64 }
                 }

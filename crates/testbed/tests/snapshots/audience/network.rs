@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindrelay_client::node::audience::{AskError, BroadcastInfo, QuestionState};
+use blindrelay_client::node::audience::{AskError, BroadcastInfo, Question, QuestionState};
 use blindrelay_client::node::{
     DistributorConfig, DistributorNode, PublisherConfig, PublisherNode, ViewerConfig, ViewerEvent, ViewerNode,
 };
@@ -53,6 +53,8 @@ pub struct Network {
     pub tracks: Vec<Track>,
     /// The viewer whose process does not run.
     pub stopped_viewer: Option<usize>,
+    /// The questions that the publisher's application has taken, or `None` while it takes none.
+    pub questions: Option<Vec<Question>>,
     /// The pairs of ports between which no datagram passes.
     cut_paths: Vec<[u16; 2]>,
     /// Gets the secrets of the distributors that start later.
@@ -101,6 +103,7 @@ impl Network {
             viewers: Vec::new(),
             tracks: Vec::new(),
             stopped_viewer: None,
+            questions: Some(Vec::new()),
             cut_paths: Vec::new(),
             distributor_log: None,
             publisher_port: FIRST_PUBLISHER_PORT,
@@ -184,9 +187,9 @@ impl Network {
         self.viewers[viewer_index].node.ask_question(self.now, text)
     }
 
-    /// Returns the texts of the publisher's unread questions.
+    /// Returns the texts of the questions that were taken since the last call.
     pub fn take_questions(&mut self) -> Vec<String> {
-        std::iter::from_fn(|| self.publisher.take_question()).map(|question| question.text).collect()
+        self.questions.replace(Vec::new()).into_iter().flatten().map(|question| question.text).collect()
     }
 
     pub fn run_for(&mut self, duration_s: u64) {
@@ -226,6 +229,9 @@ impl Network {
         }
         while let Some(job) = self.publisher.poll_job() {
             self.publisher.handle_job_result(self.now, job.run());
+        }
+        if let Some(questions) = &mut self.questions {
+            questions.extend(std::iter::from_fn(|| self.publisher.take_question()));
         }
         for distributor in &mut self.distributors {
             while let Some(job) = distributor.poll_job() {

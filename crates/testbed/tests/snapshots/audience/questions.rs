@@ -20,7 +20,7 @@ fn question_is_queued_received_and_limited_for_each_ticket() {
         assert_eq!(network.ask_question(0, "Second"), Err(AskError::Pending));
         network.run_for(2);
         assert_eq!(network.viewers[0].list_question_states(), [Sending, Queued, Received]);
-        let question = network.publisher.take_question().unwrap();
+        let question = network.questions.as_mut().and_then(Vec::pop).unwrap();
         assert_eq!((question.asker, question.text), (network.deployment.get_subscriber(0), text));
 
         assert_eq!(network.ask_question(0, "Second"), Err(AskError::TooFrequent));
@@ -127,10 +127,30 @@ fn publisher_pulls_ten_questions_a_second_while_it_has_room() {
     };
     network.run_for(5);
     assert!((35..=50).contains(&count_received(&network)), "count = {}", count_received(&network));
+    // The application takes no questions, so none is confirmed.
+    let taken_count = network.take_questions().len();
+    network.questions = None;
     network.run_for(8);
-    assert_eq!(count_received(&network), 100);
-    assert_eq!(network.publisher.get_status(network.now).queued_question_count, 30);
-    assert_eq!(network.take_questions().len(), 100);
-    network.run_for(5);
-    assert_eq!((network.take_questions().len(), count_received(&network)), (30, 130));
+    assert_eq!(count_received(&network), taken_count);
+    assert_eq!(network.publisher.get_status(network.now).queued_question_count, 130 - taken_count as u64);
+    network.questions = Some(Vec::new());
+    network.run_for(11);
+    assert_eq!((taken_count + network.take_questions().len(), count_received(&network)), (130, 130));
+}
+
+#[test]
+fn question_that_the_application_has_not_taken_outlasts_the_publisher() {
+    for distributor_count in DISTRIBUTOR_COUNTS {
+        let mut network = Network::start_with_questions(distributor_count, 1);
+        network.questions = None;
+        network.ask_question(0, "Unread").unwrap();
+        network.run_for(5);
+        assert_eq!(network.viewers[0].list_question_states(), [Sending, Queued]);
+        network.restart_publisher(network.deployment.issue_publisher(0));
+        network.edit_info(|info| info.accepts_questions = true);
+        network.questions = Some(Vec::new());
+        network.run_for(30);
+        assert_eq!(network.take_questions(), ["Unread"]);
+        assert_eq!(network.viewers[0].list_question_states().last(), Some(&Received));
+    }
 }
