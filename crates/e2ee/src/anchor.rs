@@ -45,10 +45,15 @@ impl Anchor {
         self.bound_age(now, timestamp_ms) <= self.window.as_secs_f64()
     }
 
+    /// Returns whether the bound on the age of `timestamp_ms` calls for a challenge.
+    pub fn is_bound_loose(&self, now: Instant, timestamp_ms: u64) -> bool {
+        !(0.0..=self.challenge_age.as_secs_f64()).contains(&self.bound_age(now, timestamp_ms))
+    }
+
     /// Returns whether the authentic `timestamp_ms` is within the window, and notes a loose bound.
     pub fn check_freshness(&mut self, now: Instant, timestamp_ms: u64) -> bool {
         let age = self.bound_age(now, timestamp_ms);
-        self.is_loose = !(0.0..=self.challenge_age.as_secs_f64()).contains(&age);
+        self.is_loose = self.is_bound_loose(now, timestamp_ms);
         age <= self.window.as_secs_f64()
     }
 

@@ -30,7 +30,8 @@ const KEYFRAME_FLAG: usize = 4;
 const TEMPLATE_FLAG: usize = 8;
 /// The sender has its peer's template.
 const ACKNOWLEDGEMENT_FLAG: usize = 16;
-const FLAG_COUNT: u32 = 5;
+const LEAD_FLAG: usize = 32;
+const FLAG_COUNT: u32 = 6;
 
 /// The descriptions of a constant encoder's frames. It never changes within a session, so no loss can make it outdated.
 struct AudioTemplate {
@@ -141,10 +142,12 @@ impl OpenAudioPacket {
     }
 
     /// Returns the plaintext of a packet that is sealed at `now`, and whose frames begin with `first_counter`.
+    /// With `echo_lead_ms` it states that the peer's clock has advanced by that much since the echoed timestamp.
     pub fn encode(
         &self,
         now: Instant,
         trailer: Trailer,
+        echo_lead_ms: Option<u8>,
         first_counter: u64,
         templates: &mut AudioTemplates,
     ) -> Vec<u8> {
@@ -157,6 +160,7 @@ impl OpenAudioPacket {
         let flags = parameters.len() << FLAG_COUNT
             | (usize::from(first.frame.is_keyframe) * KEYFRAME_FLAG)
             | template_flags
+            | (usize::from(echo_lead_ms.is_some()) * LEAD_FLAG)
             | (usize::from(!mark.is_empty()) * MARK_FLAG);
         // The echo of an earlier timestamp is true as well. 0 stays the absence of an echo.
         let echo = match trailer.echo_offset_ms.div_euclid(ECHO_UNIT_MS) + 1 {
@@ -166,6 +170,8 @@ impl OpenAudioPacket {
         };
         let age = (now - self.start).as_micros().div_ceil(u128::from(AGE_UNIT_MS) * 1000) as u64;
         let mut plaintext = codec::encode(&(self.frames.iter().rev().fold(1, add_bit), flags, echo, age));
+        let rounding_ms = (echo * ECHO_UNIT_MS - trailer.echo_offset_ms) as u8;
+        plaintext.extend(echo_lead_ms.map(|lead_ms| lead_ms.saturating_add(rounding_ms)));
         plaintext.extend(mark);
         plaintext.extend_from_slice(parameters);
         let mut previous_us = 0;
@@ -190,6 +196,8 @@ pub struct AudioPacket {
     /// It is never empty.
     pub frames: Vec<(Frame, FrameDescription)>,
     pub trailer: Trailer,
+    /// When the packet was sealed, the receiver's clock was at least this far beyond the echoed timestamp.
+    pub echo_lead: Duration,
     /// How long the first frame had waited when the packet was sealed, at most.
     pub age: Duration,
 }
@@ -200,6 +208,8 @@ impl AudioPacket {
         let ((short_bits, flags, echo, age), bytes) = codec::decode_prefix::<(u8, usize, i32, u16)>(plaintext).ok()?;
         let frame_count = short_bits.checked_ilog2().filter(|count| *count > 0)? as usize;
         let echo_offset_ms = i64::from(echo) * ECHO_UNIT_MS;
+        let (lead_ms, bytes) = if flags & LEAD_FLAG == 0 { (&0, bytes) } else { bytes.split_first()? };
+        let echo_lead = Duration::from_millis((*lead_ms).into());
         let (trailer, bytes) = match flags & MARK_FLAG {
             0 => (Trailer { echo_offset_ms, ..Trailer::default() }, bytes),
             _ => Trailer::decode_mark(echo_offset_ms, bytes),
@@ -235,7 +245,7 @@ impl AudioPacket {
             templates.peer = AudioTemplate::new(first_counter, first, second);
         }
         let age = Duration::from_millis(u64::from(age) * AGE_UNIT_MS);
-        (!trailer.is_segment).then_some(Self { frames, trailer, age })
+        (!trailer.is_segment).then_some(Self { frames, trailer, echo_lead, age })
     }
 }
 
@@ -264,7 +274,8 @@ mod tests {
             for (echo_offset_ms, expected_ms) in [(0, 0), (1, 16), (-1, 16), (-17, -16), (100, 112)] {
                 let open = create_packet(&payloads, times_us);
                 let trailer = Trailer { echo_offset_ms, segment_count: 70, is_segment: false, reliable_count: 3 };
-                let plaintext = open.encode(Instant::from_micros(20_000), trailer, 0, &mut AudioTemplates::default());
+                let plaintext =
+                    open.encode(Instant::from_micros(20_000), trailer, Some(5), 0, &mut AudioTemplates::default());
                 let packet = AudioPacket::decode(&plaintext.into(), 6, &mut AudioTemplates::default()).unwrap();
                 assert_eq!(
                     packet.frames,
@@ -274,6 +285,7 @@ mod tests {
                     (packet.trailer, packet.age.as_millis()),
                     (Trailer { echo_offset_ms: expected_ms, ..trailer }, 20)
                 );
+                assert_eq!(packet.echo_lead.as_millis() as i64 - expected_ms, 5 - echo_offset_ms);
             }
         }
     }
@@ -283,7 +295,7 @@ mod tests {
         for payloads in [[&b""[..], b""], [b"abcd", b"abcd"], [b"abc", b"abcd"]] {
             let packet = create_packet(&payloads, &[60_000_000, 60_020_000]);
             assert_eq!(
-                packet.encode(Instant::ZERO, Trailer::default(), 0, &mut AudioTemplates::default()).len(),
+                packet.encode(Instant::ZERO, Trailer::default(), None, 0, &mut AudioTemplates::default()).len(),
                 13 + 2 * 4
             );
         }
@@ -294,7 +306,7 @@ mod tests {
         let [mut own, mut peer] = [(); 2].map(|()| AudioTemplates::default());
         let send_packet = |sender: &mut _, receiver: &mut _, first_counter: u64, first_time_us: u64| {
             let open = create_packet(&[b"abcd", b"abcd"], &[first_time_us, first_time_us + 20_000]);
-            let plaintext = Bytes::from(open.encode(Instant::ZERO, Trailer::default(), first_counter, sender));
+            let plaintext = Bytes::from(open.encode(Instant::ZERO, Trailer::default(), None, first_counter, sender));
             let frames = AudioPacket::decode(&plaintext, first_counter + 1, receiver).unwrap().frames;
             assert_eq!(frames, Vec::from_iter(open.frames.into_iter().map(|sent| (sent.frame, sent.description))));
             plaintext.len() - 2 * 4
@@ -312,8 +324,13 @@ mod tests {
     #[test]
     fn truncated_header_is_malformed() {
         let templates = &mut AudioTemplates::default();
-        let plaintext =
-            Bytes::from(create_packet(&[b"a", b"b"], &[7, 8]).encode(Instant::ZERO, Trailer::default(), 0, templates));
+        let plaintext = Bytes::from(create_packet(&[b"a", b"b"], &[7, 8]).encode(
+            Instant::ZERO,
+            Trailer::default(),
+            None,
+            0,
+            templates,
+        ));
         assert!(
             (0..plaintext.len() - 7)
                 .all(|length| AudioPacket::decode(&plaintext.slice(..length), 1, templates).is_none())

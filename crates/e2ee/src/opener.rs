@@ -51,6 +51,8 @@ pub struct FrameOpener {
     pub echoed_time: Instant,
     /// The greatest timestamp of an authentic frame, even a stale one.
     pub newest_timestamp_ms: Option<u64>,
+    /// When the first frame with that timestamp arrived.
+    newest_arrival: Instant,
     /// Those of the last accepted frame.
     pub trailer: Trailer,
     pub age: Duration,
@@ -82,6 +84,7 @@ impl FrameOpener {
             echo_origin: None,
             echoed_time: Instant::ZERO,
             newest_timestamp_ms: None,
+            newest_arrival: Instant::ZERO,
             trailer: Trailer::default(),
             age: Duration::ZERO,
             audio_templates: AudioTemplates::default(),
@@ -123,6 +126,15 @@ impl FrameOpener {
             let first_timestamp_ms = timestamp_ms.saturating_add(1).saturating_sub(min_elapsed_ms);
             self.first_timestamp_ms = self.first_timestamp_ms.max(first_timestamp_ms);
         }
+    }
+
+    /// Returns how far the peer's clock has advanced since `newest_timestamp_ms`, at least. That takes a byte, so it is
+    /// stated only while the own bound is loose. The peer's spans the same round trip.
+    pub fn get_echo_lead_ms(&self, now: Instant) -> Option<u8> {
+        self.newest_timestamp_ms
+            .filter(|timestamp_ms| self.anchor.is_bound_loose(self.newest_arrival, *timestamp_ms))?;
+        let lead = (now - self.newest_arrival).mul_f64(MIN_CLOCK_RATE / MAX_CLOCK_RATE);
+        Some(lead.as_millis().try_into().unwrap_or(u8::MAX))
     }
 
     /// Adds an authenticated epoch, unless it precedes the last accepted frame.
@@ -199,7 +211,7 @@ impl FrameOpener {
         let plaintext = if is_retained { Bytes::from_owner(Zeroizing::new(plaintext)) } else { plaintext.into() };
         let (description, payload, trailer, extensions) =
             decode_extended_plaintext(plaintext).ok_or(OpenError::Malformed)?;
-        self.accept_frame(now, header, counter, trailer, Duration::ZERO)?;
+        self.accept_frame(now, header, counter, trailer, Duration::ZERO, Duration::ZERO)?;
         self.extensions = extensions;
         Ok(ReceivedFrame {
             is_reliable: false,
@@ -222,12 +234,12 @@ impl FrameOpener {
             return self.open_frame(now, header, ciphertext).map(|frame| vec![frame]);
         }
         let (counter, plaintext) = self.decrypt_frame(header, ciphertext)?;
-        let AudioPacket { frames, trailer, age } =
+        let AudioPacket { frames, trailer, echo_lead, age } =
             AudioPacket::decode(&plaintext.into(), counter, &mut self.audio_templates).ok_or(OpenError::Malformed)?;
         let first_counter =
             counter.checked_sub(frames.len() as u64 - 1).filter(|first| Some(*first) > self.last_counter);
         let first_counter = first_counter.ok_or(OpenError::Malformed)?;
-        self.accept_frame(now, header, counter, trailer, age)?;
+        self.accept_frame(now, header, counter, trailer, echo_lead, age)?;
         let create_frame = |(counter, (frame, description))| ReceivedFrame {
             is_reliable: false,
             frame,
@@ -259,15 +271,19 @@ impl FrameOpener {
         header: FrameHeader,
         counter: u64,
         trailer: Trailer,
+        echo_lead: Duration,
         age: Duration,
     ) -> Result<(), OpenError> {
-        self.newest_timestamp_ms = self.newest_timestamp_ms.max(Some(header.timestamp_ms));
+        if self.newest_timestamp_ms < Some(header.timestamp_ms) {
+            (self.newest_timestamp_ms, self.newest_arrival) = (Some(header.timestamp_ms), now);
+        }
         let was_suspended = self.resumed_at.is_some();
         if let Some(origin) = self.echo_origin.filter(|_| trailer.echo_offset_ms != 0)
             && let Some(echoed_ms) = header.timestamp_ms.checked_sub_signed(trailer.echo_offset_ms)
         {
             self.echoed_time = origin + Duration::from_millis(echoed_ms);
             self.record_answer(now, self.echoed_time, header.timestamp_ms);
+            self.anchor.tighten(now, self.echoed_time + echo_lead, header.timestamp_ms);
         }
         let now = now + age;
         if !self.anchor.check_freshness(now, header.timestamp_ms) || was_suspended {

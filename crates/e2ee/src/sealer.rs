@@ -154,12 +154,13 @@ impl FrameSealer {
         &mut self,
         now: Instant,
         packet: &OpenAudioPacket,
+        echo_lead_ms: Option<u8>,
         templates: &mut AudioTemplates,
     ) -> Result<u64, SealError> {
         let key = &mut self.active.as_mut().ok_or(SealError::Paused)?.key;
         let first_counter = key.next_counter().ok_or(SealError::Paused)?;
         key.skip_counters(packet.get_frame_count() - 1);
-        self.plaintext = Zeroizing::new(packet.encode(now, self.trailer, first_counter, templates));
+        self.plaintext = Zeroizing::new(packet.encode(now, self.trailer, echo_lead_ms, first_counter, templates));
         self.seal_plaintext(now, FrameHeader::new(Track::Audio, false, self.get_timestamp_ms(now)))
     }
 

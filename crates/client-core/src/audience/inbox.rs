@@ -143,7 +143,9 @@ impl Inbox {
         if earlier.any(|(_, time)| now < *time + QUESTION_INTERVAL * 3 / 4) {
             return Some(QuestionState::TooFrequent);
         }
-        let Some(text) = open().and_then(|text| normalize_message(&text).ok()) else { return Some(QuestionState::Sending) };
+        let Some(text) = open().and_then(|text| normalize_message(&text).ok()) else {
+            return Some(QuestionState::Sending);
+        };
         if self.receipt_order.len() == MAX_RECEIPT_COUNT
             && let Some(oldest) = self.receipt_order.pop_front()
         {

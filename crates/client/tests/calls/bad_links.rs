@@ -21,6 +21,8 @@ struct Path {
     queue_ms: usize,
     /// The caller's link is down for this long, 5 s into the measurement.
     outage_ms: usize,
+    /// Whether the caller changes its port 1.5 s into the outage, as the SDK does.
+    changes_port: bool,
     audio_kbps: usize,
 }
 
@@ -80,6 +82,9 @@ fn measure_call(path: Path, duration_ms: usize, seed: u64, measurement: &mut Mea
     let phases_ms = [0, seed as usize * 7 % FRAME_MS];
     for time_ms in 0..WARM_UP_MS + duration_ms + DRAIN_MS {
         network.parties[CALLER].is_partitioned = (0..path.outage_ms).contains(&time_ms.wrapping_sub(WARM_UP_MS + 5000));
+        if path.changes_port && time_ms == WARM_UP_MS + 6500 {
+            network.parties[CALLER].address.set_port(2);
+        }
         for (index, party) in network.parties.iter_mut().enumerate() {
             if time_ms % FRAME_MS == phases_ms[index] {
                 // A frame that is refused counts as lost.
@@ -117,7 +122,7 @@ fn measure_calls(path: Path, duration_ms: usize) -> Measurement {
 
 fn create_path(rtt_ms: f64, loss_percent: f64, ip_kbps: usize, audio_kbps: usize) -> Path {
     let link = LinkProfile { rtt_ms, loss_percent, ..LinkProfile::default() };
-    Path { link, ip_kbps, queue_ms: 200, audio_kbps, outage_ms: 0 }
+    Path { link, ip_kbps, queue_ms: 200, audio_kbps, outage_ms: 0, changes_port: false }
 }
 
 #[track_caller]
@@ -171,10 +176,11 @@ fn audio_recovers_within_a_second_of_an_outage_at_128_kbps() {
 }
 
 #[test]
-#[should_panic(expected = "the audio recovers late")]
 fn audio_recovers_within_a_second_of_any_outage() {
-    for outage_ms in (2700..4500).step_by(50) {
-        let mut path = Path { outage_ms, queue_ms: 1000, ..create_path(40.0, 0.0, 128, 32) };
+    for (outage_ms, changes_port) in
+        (2700..4500).step_by(50).map(|ms| (ms, false)).chain((2700..4500).step_by(200).map(|ms| (ms, true)))
+    {
+        let mut path = Path { outage_ms, changes_port, queue_ms: 1000, ..create_path(40.0, 0.0, 128, 32) };
         path.link.jitter_ms = 2.0;
         let recoveries_ms = measure_calls(path, 14_000).list_recoveries_ms(5000 + outage_ms);
         let is_prompt = recoveries_ms.iter().all(|time_ms| time_ms.is_some_and(|ms| ms <= 1000));

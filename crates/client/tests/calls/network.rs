@@ -123,12 +123,15 @@ impl<N: Node> Host<N> {
     }
 
     fn run_turn(&mut self, now: Now, arrivals: &[Datagram], departures: &mut Vec<Datagram>) {
-        let arrivals = arrivals.iter().filter(|datagram| datagram.destination == self.address && !self.is_partitioned);
+        let arrivals =
+            arrivals.iter().filter(|datagram| datagram.destination.ip() == self.address.ip() && !self.is_partitioned);
         let arrivals = arrivals.filter(|datagram| !self.blocked_sources.contains(&datagram.source));
         let mut arrivals = Vec::from_iter(arrivals.cloned());
         if let Some(shaper) = &mut self.inbound_shaper {
             arrivals = shaper.forward_datagrams(arrivals);
         }
+        // A datagram for a closed port has still crossed the link.
+        arrivals.retain(|datagram| datagram.destination == self.address);
         self.socket_buffer.extend(arrivals.into_iter().map(|datagram| (datagram.source, datagram.payload)));
         if self.is_suspended {
             return;

@@ -278,7 +278,8 @@ impl Session {
     fn seal_audio(&mut self, now: Instant) {
         let Some(packet) = self.audio_packet.take().filter(|_| !self.is_lapsed(now)) else { return };
         self.prepare_seal(now, false, packet.reliable_count);
-        if self.sealer.seal_audio_packet(now, &packet, &mut self.opener.audio_templates).is_ok() {
+        let echo_lead_ms = self.opener.get_echo_lead_ms(now);
+        if self.sealer.seal_audio_packet(now, &packet, echo_lead_ms, &mut self.opener.audio_templates).is_ok() {
             self.ledger.record_seal(get_frame_checksum(self.sealer.get_last_ciphertext()));
         }
     }

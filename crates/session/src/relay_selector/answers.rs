@@ -17,6 +17,8 @@ use crate::train::TrainMeter;
 const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(2500);
 /// After the first answer of a round, the others are awaited this long to compare their loads.
 const ANSWER_WINDOW: Duration = Duration::from_millis(25);
+/// The answer to a ping may wait this long for a narrow link's queue, and for the validation of a new port.
+const OLDER_LINK_MARGIN: Duration = Duration::from_millis(500);
 
 enum AttemptState {
     Open,
@@ -235,6 +237,21 @@ impl RelaySelector {
         }
     }
 
+    /// Pings a call's narrow link to the relay of the answered attempt at `index`, and returns until when it may answer.
+    /// After an outage of the own link it does. The hello of a second link would then only delay the audio.
+    fn await_older_link(&self, now: Instant, index: usize, endpoint: &mut Endpoint) -> Option<Instant> {
+        let attempt = &self.attempts[index];
+        let older_link = self.links.iter().find(|link| link.key() == attempt.candidate.contact.key)?.id;
+        let status = self
+            .links
+            .iter()
+            .filter_map(|link| endpoint.get_status(link.id))
+            .find(|status| status.narrow_rate.is_some())?;
+        let deadline = Some(attempt.answered_at? + status.base_rtt + OLDER_LINK_MARGIN).filter(|time| now < *time)?;
+        endpoint.send_ping(older_link);
+        Some(deadline)
+    }
+
     /// Activates the answered attempt at `index`, after a train if that must show room for it. Returns when it must run again.
     fn advance_answer(&mut self, now: Instant, index: usize, goal: Goal, endpoint: &mut Endpoint) -> Instant {
         let degraded_link = self.selected_links().find(|link| link.monitor.degradation.is_some());
@@ -242,6 +259,9 @@ impl RelaySelector {
         // The loss may be that of the client's own network, where the trial would have to repair it too.
         let loss = degraded_link.map(|link| link.monitor.status.receive_loss.min(MAX_TOLERATED_LOSS));
         let required_rate = self.trial_rate.zip(loss).map(|(rate, loss)| rate / (1.0 - loss));
+        if let Some(time) = self.await_older_link(now, index, endpoint) {
+            return time;
+        }
         let Attempt { link, candidate, rank, ref mut state, .. } = self.attempts[index];
         let Some(status) = endpoint.get_status(link) else { return now + ANSWER_WINDOW };
         match (&*state, required_rate) {

@@ -43,6 +43,8 @@ const MAX_REPEAT_RATE: f64 = 10_000.0;
 const MAX_REPEAT_SHARE: f64 = 0.25;
 /// A deferred message becomes urgent after this many unanswered probes. It ends a batch, which a short queue may drop each time.
 const MAX_DEFERRED_PROBE_COUNT: u16 = 2;
+/// One unanswered probe is mostly loss, and more are an outage.
+const MAX_UNHELD_PROBE_COUNT: u16 = 1;
 /// A flow that repeats splits a longer batch, so that each repeat is short.
 const MAX_UNSPLIT_LENGTH: usize = 250;
 
@@ -115,6 +117,8 @@ pub struct FlowSender {
     is_after_abandonment: bool,
     /// Whether any unacknowledged message is [`Urgency::Immediate`].
     is_urgent: bool,
+    /// Whether messages wait for the next acknowledgement.
+    holds_messages: bool,
     message_length: usize,
     messages: VecDeque<Bytes>,
 }
@@ -196,6 +200,7 @@ impl FlowSender {
 
     fn can_encode(&self) -> bool {
         !self.messages.is_empty()
+            && !self.holds_messages
             && self.blocks.len() < WINDOW_BLOCK_COUNT
             && self.block_length < MAX_OUTSTANDING_LENGTH
     }
@@ -246,7 +251,7 @@ impl FlowSender {
         let acknowledged_count = usize::from(next_sequence.wrapping_sub(self.oldest_sequence));
         if (1..=self.blocks.len()).contains(&acknowledged_count) {
             (0..acknowledged_count).for_each(|_| self.remove_oldest_block());
-            self.probe_count = 0;
+            (self.probe_count, self.holds_messages) = (0, false);
             self.is_urgent &= !self.is_idle();
         }
     }
@@ -403,6 +408,12 @@ impl FlowSender {
             self.plan_symbols(offset, 1 + usize::from(self.is_urgent));
         }
         self.probe_count = self.probe_count.saturating_add(1);
+    }
+
+    /// Keeps further messages until an acknowledgement arrives, if `MAX_UNHELD_PROBE_COUNT` probes have had none. They
+    /// then form one batch, whereas a block for each would need its own request and answer.
+    pub fn hold_messages_if_unanswered(&mut self) {
+        self.holds_messages = self.probe_count > MAX_UNHELD_PROBE_COUNT;
     }
 
     /// Returns the count and the bytes of the first due datagrams that fit `max_length`.

@@ -40,6 +40,8 @@ const TRAILING_MASKS: [u8; 5] = [0b11, 1, 1, 1, 1];
 const NARROW_MASK: u8 = 0b1110;
 /// A full queue drops the one or two packets that follow a download's.
 const QUEUE_MASK: u8 = 0b110;
+/// A download overflows its queue again within this time, and the report of that would come a second late.
+const OVERFLOW_MEMORY: Duration = Duration::from_secs(20);
 const RUN_MASKS: [u8; 4] = [1 << 1, 1 << 2, 1 << 4, 1 << 6];
 /// A path that is not known to have this multiple of the audio's rate is measured with a pair at the first interval, and
 /// any path with a queue at the second.
@@ -48,6 +50,8 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 const QUEUE_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_LOSSLESS_SHARE: f64 = 0.005;
 const NARROW_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(50);
+/// A link whose packets have had no answer for this long has an outage.
+const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct AudioRepair {
@@ -57,12 +61,16 @@ pub struct AudioRepair {
     update_time: Instant,
     sent_length: f64,
     last_train: Instant,
+    /// Until this time a long queue is expected to drop packets.
+    overflow_end: Instant,
     /// Whether the newest audio packet has one.
     has_inline_parity: bool,
     /// Only a call's link has one.
     parity_state: Option<Box<ParityState>>,
     /// That of the newest audio packet.
     datagram_length: f64,
+    /// Whether packets arrive again after an outage, but not yet from a validated address.
+    pub has_outage: bool,
     /// What the peer has stated.
     pub has_loss_runs: bool,
     is_peer_narrow: bool,
@@ -168,8 +176,23 @@ impl Link {
         1..=((self.get_spare_length(now) / (datagram_length + IP_HEADER_LENGTH)) as usize).saturating_sub(1).max(1)
     }
 
+    /// Returns whether a link that may be narrow carries only audio, and has had no answer for `MIN_OUTAGE_DURATION`.
+    pub(super) fn has_audio_outage(&self, now: Instant) -> bool {
+        self.last_received.max(self.unanswered_since) < now - MIN_OUTAGE_DURATION
+            && self.may_be_narrow_call()
+            && self.uses_audio_repair()
+    }
+
+    /// Gives up the audio that was sent into the outage. Its repair would come late, and delay the live audio.
+    pub(super) fn end_audio_outage(&mut self, now: Instant) {
+        (self.media.audio.has_outage, self.last_received) = (false, now);
+        self.senders[Flow::Media as usize].expire_blocks(now, Duration::ZERO);
+        // The feedback's `oldest_media_block` tells the peer to stop waiting.
+        self.schedule_feedback(now);
+    }
+
     /// Returns the masks of the parities that the path's loss calls for, at `packet_rate` audio packets a second.
-    fn select_parity_masks(&self, now: Instant, packet_rate: f64) -> &'static [u8] {
+    fn select_parity_masks(&mut self, now: Instant, packet_rate: f64) -> &'static [u8] {
         let mut loss = self.get_repair_loss();
         if self.is_narrow_call() {
             // Such a path has no room for the loss that a new link assumes.
@@ -179,12 +202,16 @@ impl Link {
         if self.controller.base_rtt() < LONG_RTT && (packet_rate > MIN_PAIR_RATE || self.is_narrow_call()) {
             count = count.min(get_symbol_count(1, loss, MAX_PAIR_FAILURE).max(2) - 1);
         }
+        let has_long_queue = self.is_behind_long_queue();
+        if has_long_queue && count > 0 {
+            self.media.audio.overflow_end = now + OVERFLOW_MEMORY;
+        }
         let audio = &self.media.audio;
         let pair_rate = 2.0 * (audio.datagram_length + IP_HEADER_LENGTH) * packet_rate;
         let has_room = pair_rate <= self.get_ip_rate() * MAX_PAIR_SHARE;
         match count {
+            _ if has_long_queue && now < audio.overflow_end => &[QUEUE_MASK],
             0 => &[],
-            _ if self.is_behind_long_queue() => &[QUEUE_MASK],
             _ if !has_room && audio.has_inline_parity => &[],
             _ if !has_room => &[NARROW_MASK],
             _ if audio.has_loss_runs && !self.is_overloaded() => &RUN_MASKS,

@@ -81,7 +81,10 @@ impl Link {
             // This packet answers the handshake response.
             self.controller.set_initial_rtt((now - self.last_received).min(MAX_ROUND_TRIP));
         }
-        self.last_received = now;
+        self.media.audio.has_outage |= self.has_audio_outage(now);
+        if !self.media.audio.has_outage {
+            self.last_received = now;
+        }
         let packet = ArrivedPacket { arrival: now, counter, timestamp, length: length as u16, half: preamble.half };
         let was_overloaded = self.is_overloaded();
         let is_newest = self.arrivals.record_packet(packet);
@@ -110,6 +113,10 @@ impl Link {
         };
         if source != self.address && !self.is_initiator {
             self.validate_address(source, is_newest, signal, entropy)?;
+        }
+        // A client changes its port during an outage. Until that is validated, media would only fill the queue.
+        if self.media.audio.has_outage && (source == self.address || self.is_initiator) {
+            self.end_audio_outage(now);
         }
         if let Some(signal) = signal {
             return self.handle_signal(now, signal, deliver);

@@ -340,3 +340,29 @@ fn audio_padding_grows_neither_by_a_refused_frame_nor_beyond_its_call() {
     line.run(1000);
     assert!(seal_audio(&mut line, 10, 0).unwrap() < 320);
 }
+
+/// Returns how many frames the listener accepts of one that is `delay_ms` late. The frame that it echoes took 800 ms, and
+/// had arrived 100 ms before.
+fn count_frames_behind_queues(delay_ms: u64) -> usize {
+    let mut line = Line::connect();
+    line.sends_media = false;
+    line.run(1000);
+    // Without signals, only the echo is evidence.
+    line.signal_loss_percent = 100;
+    line.run(5000);
+    let start_count = line.parties[LISTENER].count_frames();
+    for (source, destination, delay_ms, pause_ms) in [(LISTENER, 1, 800, 100), (1, LISTENER, delay_ms, STEP_MS)] {
+        let (now, session) = (get_now(line.time_ms), &mut line.parties[source].session);
+        session.seal_frame(now, create_frame(Track::Audio, false, line.time_ms)).unwrap();
+        let bytes = session.finish_bundle(now.instant).unwrap();
+        line.run(delay_ms);
+        let _ = line.deliver(&Packet { arrival_ms: line.time_ms, source, destination, is_bundle: true, bytes });
+        line.run(pause_ms);
+    }
+    line.parties[LISTENER].count_frames() - start_count
+}
+
+#[test]
+fn wait_of_an_echo_does_not_count_towards_the_age() {
+    assert_eq!([1000, 1840].map(count_frames_behind_queues), [1, 0]);
+}
