@@ -1,4 +1,7 @@
-//! The binary WebSocket message between a client and a gateway: datagrams, each after its big-endian 16-bit length.
+//! The messages between a client and a gateway.
+//!
+//! A binary WebSocket message has datagrams, each after its big-endian 16-bit length. A WebTransport datagram has one, which
+//! a client pads with leading zeros. No datagram of a node starts with a zero.
 
 use crate::node::MAX_DATAGRAM_LENGTH;
 
@@ -8,6 +11,9 @@ pub const MAX_MESSAGE_LENGTH: usize = 16 << 10;
 /// rate of the path from the link's congestion controller.
 pub const MAX_SENT_LENGTH: usize = PREFIX_LENGTH + MAX_DATAGRAM_LENGTH;
 const PREFIX_LENGTH: usize = 2;
+/// The shortest WebTransport datagram that a client sends. A busy server drops most shorter QUIC packets, which are then
+/// acknowledgements with up to about 30 ranges. A link's bare feedback has about this length, so little is padded.
+pub const MIN_PADDED_LENGTH: usize = 64;
 
 /// A message ends inside a datagram, or a length is not between 1 and [`MAX_DATAGRAM_LENGTH`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -40,6 +46,16 @@ pub fn split_message(mut message: &[u8], mut handle_datagram: impl FnMut(&[u8]))
     Ok(())
 }
 
+/// Returns the WebTransport datagram in which a client sends `datagram`.
+pub fn pad_datagram(datagram: &[u8]) -> Vec<u8> {
+    [&[0; MIN_PADDED_LENGTH][datagram.len().min(MIN_PADDED_LENGTH)..], datagram].concat()
+}
+
+/// Returns the datagram in a client's WebTransport datagram.
+pub fn strip_padding(padded: &[u8]) -> &[u8] {
+    &padded[padded.iter().take(MIN_PADDED_LENGTH).take_while(|byte| **byte == 0).count()..]
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -55,6 +71,15 @@ mod tests {
             split_message(message, |datagram| datagrams.push(datagram.to_vec())).unwrap();
         }
         assert_eq!(datagrams, expected);
+    }
+
+    #[test]
+    fn padding_lengthens_only_short_datagrams_and_is_stripped() {
+        for length in 1..=MAX_DATAGRAM_LENGTH {
+            let datagram = [&[4][..], &vec![0; length - 1]].concat();
+            let padded = pad_datagram(&datagram);
+            assert_eq!((padded.len(), strip_padding(&padded)), (length.max(MIN_PADDED_LENGTH), &datagram[..]));
+        }
     }
 
     #[test]

@@ -24,7 +24,7 @@ pub use features::Features;
 pub use flow::{Batch, BatchShape, Flow};
 pub use handshake::{MAX_ANSWER_LENGTH, RefusalHint, RetryPolicy, is_viewer_initiation};
 pub use link::{BulkProgress, LinkStatus, MediaStatus, PacketCounts};
-pub use packet::{LONG_DATAGRAM_LENGTH, MIN_DATAGRAM_LENGTH, get_steering};
+pub use packet::{LONG_DATAGRAM_LENGTH, get_steering};
 pub use rate_limit::RateLimit;
 pub use resumption::{
     MAX_RESUMPTION_TARGET_COUNT, ResumptionGrant, ResumptionProof, ResumptionTarget, ResumptionToken,

@@ -18,8 +18,6 @@ pub const DATA_HEADER_LENGTH: usize = PREFIX_LENGTH + 2 + 4;
 pub const PREAMBLE_LENGTH: usize = 2;
 /// Everything in a data packet but its feedback and body.
 pub const DATA_OVERHEAD: usize = DATA_HEADER_LENGTH + PREAMBLE_LENGTH + TAG_LENGTH;
-/// No datagram that an initiator sends is shorter.
-pub const MIN_DATAGRAM_LENGTH: usize = DATA_OVERHEAD;
 pub const SYMBOL_HEADER_LENGTH: usize = 4;
 const _: () = assert!(PREAMBLE_LENGTH + SYMBOL_HEADER_LENGTH == blindrelay_crypto::PAYLOAD_OFFSET);
 /// Everything in a packet but its symbol.

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use blindrelay_proto::Outbox;
+use blindrelay_proto::gateway_message::pad_datagram;
 
 use super::network::{Network, ONE_WAY_DELAY, SERVER_ADDRESS, TestClient};
 use super::quinn_client::QuinnClient;
@@ -39,7 +40,7 @@ fn play_stream(network: &mut Network) -> (usize, usize) {
     for index in 0..40 {
         network.send_to_client(&vec![7; 28 * (1370 + index)], 1370 + index);
         network.run_for(ONE_WAY_DELAY + Duration::from_millis(1));
-        network.client.send_datagram(network.now, &[7; 30], &mut network.outbox);
+        network.client.send_datagram(network.now, &pad_datagram(&[7; 30]), &mut network.outbox);
         network.run_for(Duration::from_millis(159));
     }
     (network.read_count, network.send_count)
@@ -59,6 +60,31 @@ fn busy_server_reads_a_quarter_of_a_lossy_viewers_packets_and_sends_only_batches
     });
     assert!(4 * read_count < idle_read_count, "{read_count} of {idle_read_count} packets");
     assert!(send_count < 46 && idle_send_count > 70, "{send_count} and {idle_send_count} sends");
+}
+
+/// A keyframe's batch has so many losses that its acknowledgements are longer than a link's shortest datagram.
+#[test]
+fn busy_server_reads_few_acknowledgements_of_keyframes_and_every_short_datagram() {
+    let mut network = Network::<Client>::establish(0);
+    add_sessions(&mut network);
+    network.run_for(Duration::from_secs(3));
+    (network.read_count, network.loss_percent) = (0, 20);
+    for _ in 0..10 {
+        (0..2).for_each(|_| network.send_to_client(&[7; 45 * 1415], 1415));
+        network.run_for(Duration::from_millis(150));
+        network.send_to_client(&[7; 20 * 1380], 1380);
+        network.run_for(Duration::from_millis(150));
+    }
+    assert!(network.read_count < 110, "read_count = {}", network.read_count);
+
+    network.loss_percent = 0;
+    network.server_datagrams.clear();
+    let expected = Vec::from_iter((1..100).map(|length| vec![7; length]));
+    for datagram in &expected {
+        network.client.send_datagram(network.now, &pad_datagram(datagram), &mut network.outbox);
+    }
+    network.run_for(2 * ONE_WAY_DELAY);
+    assert_eq!(network.server_datagrams, expected);
 }
 
 #[test]

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use blindrelay_proto::gateway_message::strip_padding;
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Instant, Outbox};
 use quinn_proto::{Connection, ConnectionHandle, Dir, Endpoint, Event as QuicEvent, ReadError, Side, StreamId};
@@ -211,6 +212,7 @@ impl Handshake {
             match (&self.phase, &*datagram) {
                 (Phase::Open(permit), [SESSION_STREAM_INDEX, payload @ ..]) => {
                     self.has_datagram = true;
+                    let payload = strip_padding(payload);
                     if permit.check_datagram(now, payload) {
                         handle_event(Event::Datagram(payload));
                     }

@@ -8,8 +8,8 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use blindrelay_net::ShortPacketFilter;
+use blindrelay_proto::gateway_message::MIN_PADDED_LENGTH;
 use blindrelay_proto::{Entropy, Instant};
-use blindrelay_transport::MIN_DATAGRAM_LENGTH;
 
 use super::config::CONNECTION_ID_LENGTH;
 use super::established::DATAGRAM_PREFIX;
@@ -18,8 +18,7 @@ use crate::frame::TAG_LENGTH;
 /// A server with fewer sessions has the time for all acknowledgements.
 pub const MIN_SESSION_COUNT: usize = 256;
 /// The shortest packet with a datagram of a link: its flags, ID, number, frame and tag.
-const MIN_PACKET_LENGTH: usize =
-    1 + CONNECTION_ID_LENGTH + 1 + DATAGRAM_PREFIX.len() + MIN_DATAGRAM_LENGTH + TAG_LENGTH;
+const MIN_PACKET_LENGTH: usize = 1 + CONNECTION_ID_LENGTH + 1 + DATAGRAM_PREFIX.len() + MIN_PADDED_LENGTH + TAG_LENGTH;
 /// One of this many shorter packets passes. Key updates and the length of packet numbers need one every few seconds.
 const SAMPLE_INTERVAL: u32 = 16;
 /// How long one tag is issued, and how many earlier ones are exempt with it.

@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use blindrelay_proto::gateway_message::{append_datagram, split_message};
+use blindrelay_proto::gateway_message::{append_datagram, pad_datagram, split_message};
 use blindrelay_proto::manifest_fetch::{create_probe, is_response};
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::timeouts::MAX_ROUND_TRIP;
@@ -491,7 +491,7 @@ impl TunnelRouter {
             if carrier == Carrier::WebSocket {
                 append_datagram(&mut messages, datagram);
             } else {
-                messages.push(datagram.to_vec());
+                messages.push(pad_datagram(datagram));
             }
         }
         self.actions.extend(messages.into_iter().map(|message| TunnelAction::Send { tunnel, message }));

@@ -1,5 +1,6 @@
 use std::collections::BTreeSet;
 
+use blindrelay_proto::gateway_message::{MIN_PADDED_LENGTH, strip_padding};
 use blindrelay_proto::manifest_fetch::ManifestResponder;
 use blindrelay_proto::{BootstrapRelay, Contact, ExchangeKey, NodeEndpoint};
 
@@ -105,6 +106,13 @@ impl Network {
             TunnelAction::Send { tunnel, message } => {
                 let (carrier, is_known) = self.tunnels[&tunnel];
                 if is_known && self.working_carriers.contains(&carrier) {
+                    let message = match carrier {
+                        Carrier::WebTransport => {
+                            assert!(message.len() >= MIN_PADDED_LENGTH, "a busy server would drop {message:?}");
+                            strip_padding(&message).to_vec()
+                        }
+                        _ => message,
+                    };
                     let message =
                         if ManifestResponder::is_request(&message) { self.answer_probe(&message) } else { message };
                     self.router.handle_message(self.now, tunnel, &message, |source, datagram| {

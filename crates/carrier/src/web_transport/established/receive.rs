@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use blindrelay_proto::gateway_message::strip_padding;
 use blindrelay_proto::{Entropy, Instant, Outbox};
 
 use super::error::ErrorCode;
@@ -73,6 +74,7 @@ impl Established {
             summary.is_non_probing |= !frame.is_probing();
             match frame {
                 Frame::Datagram([SESSION_STREAM_INDEX, datagram @ ..]) => {
+                    let datagram = strip_padding(datagram);
                     if self.permit.check_datagram(now, datagram) {
                         handle_event(Event::Datagram(datagram));
                     }
