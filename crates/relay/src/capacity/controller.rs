@@ -27,6 +27,9 @@ const MIN_UTILIZATION: f64 = 0.5;
 const MIN_SPEED: f64 = 5e6;
 /// Video fills the thread up to this utilization. Keyframes need the rest.
 const VIDEO_UTILIZATION: f64 = 0.88;
+/// The first viewer loses its last rendition only above this one. The measured speed varies by several percent from second
+/// to second, and a viewer that has lost its video waits for a keyframe.
+const WITHHOLDING_UTILIZATION: f64 = 0.96;
 /// The least and the most of a thread without spare time that joins get.
 const MIN_JOIN_SHARE: f64 = 0.05;
 const MAX_JOIN_SHARE: f64 = 0.6;
@@ -206,9 +209,11 @@ impl AdmissionController {
             let join_work = if sample.has_handshake_backlog { max_join_work } else { self.join_work };
             let is_lasting = self.backlog_update_count > MAX_BURST_UPDATE_COUNT;
             let kept_work = if is_lasting { speed * MIN_VIDEO_SHARE } else { f64::INFINITY };
+            let is_overloaded = sample.viewer_rates.withholds_lowest_video || sample.is_late();
+            let lowest_work = if is_overloaded { spare_work } else { speed * WITHHOLDING_UTILIZATION - base_work };
             limits.video = Some(VideoLimit {
                 rate: (spare_work - join_work).max(0.0),
-                lowest_rate: spare_work.min(kept_work.max(spare_work - join_work)).max(0.0),
+                lowest_rate: lowest_work.min(kept_work.max(spare_work - join_work)).max(0.0),
                 is_urgent: sample.is_late(),
                 skips_backlog: sample.has_handshake_backlog && sample.lateness > MAX_CATCH_UP_LATENESS,
             });

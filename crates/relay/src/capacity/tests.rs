@@ -46,7 +46,12 @@ impl Thread {
                 },
                 send_interval: Duration::from_millis(300),
                 lateness: Duration::from_secs((self.utilization > 1.1).into()),
-                viewer_rates: ViewerRates { base, granted_video, sought_video: video, ..Default::default() },
+                viewer_rates: ViewerRates {
+                    base,
+                    granted_video,
+                    sought_video: video,
+                    withholds_lowest_video: granted_video < video,
+                },
                 ..Default::default()
             });
             self.viewer_count -= self.limits.shed_count;
@@ -76,6 +81,18 @@ fn failover_displaces_video_and_no_viewer() {
     thread.viewer_count = 3400;
     thread.run_updates(20);
     assert_eq!(thread.video_count, 3400);
+}
+
+#[test]
+fn nearly_full_thread_withholds_no_video_while_it_is_a_tenth_slower() {
+    let mut thread = Thread::new(3400);
+    thread.run_updates(40);
+    thread.cpu_share = 0.9;
+    thread.run_updates(8);
+    assert_eq!(thread.video_count, 3400);
+    thread.cpu_share = 0.8;
+    thread.run_updates(20);
+    assert!((0.85..0.9).contains(&thread.utilization), "{}", thread.utilization);
 }
 
 #[test]
