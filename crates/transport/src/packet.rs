@@ -27,9 +27,8 @@ pub const BASE_DATAGRAM_LENGTH: usize = 952;
 /// The longest datagram after that. It fits an MTU of 1,500 with IPv6 even inside a QUIC packet to a browser.
 pub const LONG_DATAGRAM_LENGTH: usize = 1420;
 pub const MAX_REQUEST_COUNT: usize = 64;
-/// Three bits count the steps of [`Preamble::send_interval`] above this base.
-const SEND_INTERVAL_BASE_MS: u32 = 160;
-const SEND_INTERVAL_STEP_MS: u32 = 20;
+/// The values of [`Preamble::send_interval`], by their code of three bits.
+const SEND_INTERVALS_MS: [u16; 8] = [0, 180, 200, 220, 240, 270, 300, 380];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::FromRepr)]
 #[repr(u8)]
@@ -151,7 +150,7 @@ pub struct Preamble {
     pub is_combined: bool,
     /// The sender has found that the path of this call's link has little room beside audio.
     pub is_narrow: bool,
-    /// The time between the sender's batches. It arrives rounded down, as 180 to 300 ms or as zero.
+    /// The expected time until the sender's next batch. It arrives rounded down, as 180 to 380 ms or as zero.
     pub send_interval: Duration,
 }
 
@@ -181,8 +180,8 @@ impl Preamble {
             | u8::from(self.is_deferred) << 2
             | u8::from(self.is_paced) << 1
             | u8::from(self.is_overloaded);
-        let interval_ms = (self.send_interval.as_millis() as u32).saturating_sub(SEND_INTERVAL_BASE_MS);
-        let interval_code = (interval_ms / SEND_INTERVAL_STEP_MS).min(7) as u8;
+        let interval_ms = self.send_interval.as_millis().min(u16::MAX.into()) as u16;
+        let interval_code = SEND_INTERVALS_MS[1..].iter().filter(|step_ms| **step_ms <= interval_ms).count() as u8;
         [flags | (self.half as u8) << 3 | self.body_type as u8, interval_code << 5 | more_flags]
     }
 
@@ -201,10 +200,7 @@ impl Preamble {
             is_deferred: more_flags & 0x04 != 0,
             is_combined: more_flags & 0x08 != 0,
             is_narrow: more_flags & 0x10 != 0,
-            send_interval: match u32::from(more_flags >> 5) {
-                0 => Duration::ZERO,
-                code => Duration::from_millis((SEND_INTERVAL_BASE_MS + code * SEND_INTERVAL_STEP_MS).into()),
-            },
+            send_interval: Duration::from_millis(SEND_INTERVALS_MS[usize::from(more_flags >> 5)].into()),
         };
         Ok((preamble, remainder))
     }
@@ -367,7 +363,7 @@ pub struct RepairRequest {
 
 #[test]
 fn send_interval_arrives_rounded_down_and_leaves_the_flags_alone() {
-    for (interval_ms, expected_ms) in [(0, 0), (179, 0), (180, 180), (259, 240), (300, 300), (5000, 300)] {
+    for (interval_ms, expected_ms) in [(0, 0), (179, 0), (180, 180), (259, 240), (300, 300), (5000, 380)] {
         let send_interval = Duration::from_millis(interval_ms);
         let encoding = Preamble { send_interval, ..Preamble::new(0, BodyType::MediaSymbol) }.encode();
         assert_eq!(Preamble::decode(0, &encoding).unwrap().0.send_interval, Duration::from_millis(expected_ms));

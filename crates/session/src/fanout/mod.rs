@@ -26,7 +26,7 @@ const EARLY_MARGIN: Duration = Duration::from_millis(5);
 /// The first must be well below the batches that fill an outbox, or repairs would queue behind ever more batches.
 const MIN_TURN_COUNT: usize = 1;
 const MAX_READY_COUNT: usize = 4;
-/// Feeds that are due within one such period count as equally urgent.
+/// Deadlines within one such period count as equal. While feeds wait for their turn, scans are this far apart.
 const ORDER_RESOLUTION: Duration = Duration::from_millis(30);
 /// [`Fanout::discard_sent`] keeps the bundles of this period, which a feed may have to resend.
 const RESEND_DURATION: Duration = Duration::from_secs(1);
@@ -45,7 +45,7 @@ struct DueFeed {
     link: LinkId,
     /// The feed's index in `Fanout::feeds` at the time of the scan.
     feed_index: usize,
-    /// The multiple of `ORDER_RESOLUTION` at which it was due, and its position in the cache.
+    /// The multiple of `ORDER_RESOLUTION` at its deadline, and its position in the cache.
     order: (u64, u64),
 }
 
@@ -61,6 +61,7 @@ pub struct Fanout {
     due_times: Vec<Instant>,
     /// When the feeds are examined next, or `Instant::MAX`.
     next_scan: Instant,
+    last_scan: Instant,
     /// The feeds that the latest scan found due and that have not had their turn, the next one last.
     due_feeds: Vec<DueFeed>,
     /// When the final bundle is repeated next, or `Instant::MAX`.
@@ -76,6 +77,7 @@ impl Fanout {
             feeds: IndexMap::default(),
             due_times: Vec::new(),
             next_scan: Instant::MAX,
+            last_scan: Instant::ZERO,
             due_feeds: Vec::new(),
             next_end_repeat: Instant::MAX,
         }
@@ -292,7 +294,7 @@ impl Fanout {
             self.feeds.values_mut().for_each(|feed| feed.next_index = feed.next_index.min(final_index));
             (self.next_scan, self.next_end_repeat) = (now, now + END_REPEAT_INTERVAL);
         }
-        if self.due_feeds.is_empty() && self.next_scan <= now {
+        if self.next_scan <= now && (self.due_feeds.is_empty() || now >= self.last_scan + ORDER_RESOLUTION) {
             self.scan_feeds(now);
         }
         while (served_links.len() < MIN_TURN_COUNT || endpoint.get_ready_count() < MAX_READY_COUNT)
@@ -347,9 +349,11 @@ impl Fanout {
 
     /// Queues the feeds that are due, and schedules a scan for the others.
     ///
-    /// The earliest go first. Among those, feeds at one position follow each other, so their batch stays in the CPU cache.
+    /// The earliest deadline goes first, so a child relay or a lossy link overtakes viewers that have slack. Among equal
+    /// ones, feeds at one position follow each other, so their batch stays in the CPU cache.
     fn scan_feeds(&mut self, now: Instant) {
-        self.next_scan = Instant::MAX;
+        (self.next_scan, self.last_scan) = (Instant::MAX, now);
+        self.due_feeds.clear();
         let end_index = self.cache.get_end_index();
         for (feed_index, &due_time) in self.due_times.iter().enumerate() {
             if due_time > now + EARLY_MARGIN {
@@ -358,7 +362,7 @@ impl Fanout {
             } else if let Some((&link, feed)) = self.feeds.get_index(feed_index)
                 && feed.next_index < end_index
             {
-                let order = (due_time.as_micros() / ORDER_RESOLUTION.as_micros() as u64, feed.next_index);
+                let order = (feed.deadline.as_micros() / ORDER_RESOLUTION.as_micros() as u64, feed.next_index);
                 self.due_feeds.push(DueFeed { link, feed_index, order });
             }
         }
@@ -374,7 +378,7 @@ impl Fanout {
         if feed.layer != previous_layer {
             tracing::debug!(?link, previous_layer, layer = feed.layer, "the feed changed its layer");
         }
-        self.due_times[index] = turn.next_time;
+        (self.due_times[index], feed.deadline) = (turn.next_time, turn.deadline);
         if feed.is_awaiting_keyframe(&self.cache) {
             self.keyframe_requests.record_request();
         }

@@ -8,10 +8,11 @@ use super::Controller;
 const MAX_INTERVAL_S: f64 = MAX_SEND_INTERVAL.as_secs_f64();
 /// The batches per second that a worker sends at most. It sets the interval before any load has been measured.
 const MAX_BATCH_RATE: f64 = 100_000.0;
-/// The interval grows while the worker is busier than this, and shrinks otherwise.
-const TARGET_UTILIZATION: f64 = 0.75;
-/// It grows beyond `MAX_INTERVAL_S` only while the worker is busier than this. Late batches would cost more.
-const STRETCH_UTILIZATION: f64 = 0.82;
+/// The interval grows while the worker is busier than a target, and shrinks otherwise. A longer interval saves ever less
+/// time, and adds to the delay after a keyframe. So the target rises from the first utilization to the second between
+/// the two intervals.
+const TARGET_UTILIZATIONS: [f64; 2] = [0.75, 0.88];
+const TARGET_INTERVALS_S: [f64; 2] = [0.05, 0.15];
 const MAX_STRETCHED_INTERVAL_S: f64 = MAX_INTERVAL_S + MAX_INTERVAL_STRETCH.as_secs_f64();
 /// The relative change of the interval per second and unit of error. With a utilization that is averaged over
 /// 250 ms, the loop's damping ratio stays above 0.6.
@@ -49,7 +50,9 @@ impl SendInterval {
     pub fn record_utilization(&mut self, now: Instant, utilization: f64, link_count: usize) {
         let elapsed_s = (now - self.last_update).as_secs_f64().min(MAX_INTERVAL_S);
         self.last_update = now;
-        let target = if self.interval_s > MAX_INTERVAL_S { STRETCH_UTILIZATION } else { TARGET_UTILIZATION };
+        let ([low_target, high_target], [start_s, end_s]) = (TARGET_UTILIZATIONS, TARGET_INTERVALS_S);
+        let position = ((self.interval_s - start_s) / (end_s - start_s)).clamp(0.0, 1.0);
+        let target = low_target + (high_target - low_target) * position;
         // Utilization cannot exceed 1 however far behind the worker is, so the error is the ratio of the idle shares.
         let error = ((1.0 - target) / (1.0 - utilization).max(MIN_IDLE_SHARE)).ln();
         let change_s = GAIN_PER_S * error * elapsed_s * self.interval_s.max(MIN_SCALE_S);
@@ -66,6 +69,13 @@ impl SendInterval {
         self.interval_s
     }
 
+    /// Returns the longest time in seconds between two batches that keeps `link` within its delay budget, if the worker
+    /// is so busy that a keyframe makes it late.
+    pub fn get_max_gap_s(&self, link: &Controller) -> Option<f64> {
+        (self.interval_s > TARGET_INTERVALS_S[0])
+            .then(|| (STRETCHED_DELAY_BUDGET_S - get_repair_duration_s(link)).max(MIN_BUDGET_INTERVAL_S))
+    }
+
     /// Returns the interval in seconds for `link`. An overloaded path gets the longest, plus its queue delay,
     /// because many networks are limited in datagrams rather than bytes.
     pub fn get_interval_s(&self, link: &Controller, is_overloaded: bool) -> f64 {
@@ -75,12 +85,11 @@ impl SendInterval {
         }
         let rate_interval_s = BATCH_OVERHEAD_LENGTH / MAX_OVERHEAD_SHARE / link.policy.pacing_rate;
         let mut interval_s = self.interval_s;
-        let mut repair_duration_s = link.base_rtt().as_secs_f64();
+        let repair_duration_s = get_repair_duration_s(link);
         if link.policy.repair_loss > MIN_LOSSY_LOSS {
             interval_s = MIN_LOSSY_INTERVAL_S + LOSSY_FACTOR * self.interval_s;
             let batch_interval_s = MIN_LOSSY_BATCH_LENGTH / link.get_source_rate();
             interval_s = interval_s.max(batch_interval_s.min(MAX_LOSSY_BATCH_INTERVAL_S));
-            repair_duration_s *= 2.0;
         }
         interval_s = interval_s.min((DELAY_BUDGET_S - repair_duration_s).max(MIN_BUDGET_INTERVAL_S));
         if link.is_rate_limited() || link.is_congested() {
@@ -89,6 +98,11 @@ impl SendInterval {
         let stretched_interval_s = self.interval_s.min(STRETCHED_DELAY_BUDGET_S - repair_duration_s);
         if stretched_interval_s > MAX_INTERVAL_S { stretched_interval_s } else { interval_s.min(MAX_INTERVAL_S) }
     }
+}
+
+/// Returns the part of the delay budget that the path of `link` takes.
+fn get_repair_duration_s(link: &Controller) -> f64 {
+    link.base_rtt().as_secs_f64() * if link.policy.repair_loss > MIN_LOSSY_LOSS { 2.0 } else { 1.0 }
 }
 
 #[cfg(test)]
@@ -114,14 +128,14 @@ mod tests {
     #[test]
     fn idle_worker_sends_at_once_and_full_worker_at_the_longest_interval() {
         assert!(simulate_worker(100, 10e-6, 0.01)[59] <= 0.001);
-        assert!((simulate_worker(7000, 10e-6, 0.43)[59] - MAX_INTERVAL_S).abs() < 0.002);
-        assert_eq!(simulate_worker(7000, 10e-6, 0.6)[59], MAX_STRETCHED_INTERVAL_S);
+        assert!((simulate_worker(7000, 10e-6, 0.53)[59] - MAX_INTERVAL_S).abs() < 0.002);
+        assert_eq!(simulate_worker(7000, 10e-6, 0.66)[59], MAX_STRETCHED_INTERVAL_S);
     }
 
     #[test]
     fn interval_settles_at_the_target_utilization_without_oscillation() {
-        let intervals_s = simulate_worker(3000, 10e-6, 0.3);
-        let expected_s = 3000.0 * 10e-6 / (TARGET_UTILIZATION - 0.3);
+        let intervals_s = simulate_worker(2000, 10e-6, 0.3);
+        let expected_s = 2000.0 * 10e-6 / (TARGET_UTILIZATIONS[0] - 0.3);
         assert!(intervals_s.iter().all(|interval_s| *interval_s < expected_s * 1.15), "{intervals_s:?}");
         assert!(intervals_s[12..].iter().all(|interval_s| (interval_s / expected_s - 1.0).abs() < 0.02));
     }

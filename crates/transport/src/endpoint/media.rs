@@ -32,7 +32,8 @@ impl Endpoint {
             true => self.send_interval.get_interval_s(&link.controller, link.is_overloaded()),
             false => 0.0,
         };
-        Some(link.update_media(now, demand, interval_s))
+        let max_gap_s = self.send_interval.get_max_gap_s(&link.controller).filter(|_| link.config.is_batched);
+        Some(link.update_media(now, demand, interval_s, max_gap_s))
     }
 
     /// Queues `batch` on the media flow of `link`. [`abandon_media`](Self::abandon_media) may return its `position`.

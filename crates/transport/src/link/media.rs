@@ -13,6 +13,8 @@ use crate::{Batch, BatchShape, Flow, MediaDemand, RateLimit, SendPolicy};
 
 /// From this send interval on, the worker is short of CPU or the link of rate.
 const LONG_INTERVAL_S: f32 = 0.1;
+/// Sending a stream's bytes to all its links takes a busy worker about this share of their duration.
+const BYTE_TIME_SHARE: f32 = 0.7;
 /// With a long interval and more loss than this, batches are split. Five lost batches in a row would be a stall.
 const MIN_SPLIT_LOSS: f64 = 0.05;
 /// Everything waits for a feed's first batches, so they get this failure target.
@@ -58,6 +60,8 @@ pub struct MediaStatus {
     pub is_rate_measured: bool,
     /// The least time between two batches.
     pub send_interval: Duration,
+    /// On a batched link of a busy worker, the time between two batches beyond which the link misses its delay budget.
+    pub max_gap: Option<Duration>,
     /// How batches must be cut for this link.
     pub shape: BatchShape,
     /// The bytes of media that the pacer holds back.
@@ -85,6 +89,9 @@ pub struct MediaState {
     is_first_batch: bool,
     last_batch: Instant,
     interval_s: f32,
+    /// The time in which the source produces the bytes of the batches at `last_batch`.
+    batch_duration_s: f32,
+    is_worker_busy: bool,
     /// The bytes that redundancy may still take. Requested repair counts too.
     repair_credit: f32,
     /// The padding that is due. It is negative after a batch that exceeded the probe's rate.
@@ -111,6 +118,13 @@ impl MediaState {
         Duration::from_micros((self.interval_s * 1e6) as u64)
     }
 
+    /// Returns the expected time until the next batch. A busy worker's time goes mostly to bytes, and all its links get
+    /// a keyframe at once, so the next batch after a long one is late.
+    pub fn get_expected_gap(&self) -> Duration {
+        let round_s = if self.is_worker_busy { BYTE_TIME_SHARE * self.batch_duration_s } else { 0.0 };
+        Duration::from_micros((self.interval_s.max(round_s) * 1e6) as u64)
+    }
+
     pub fn has_repair_credit(&self) -> bool {
         self.repair_credit > -MAX_CREDIT_LENGTH / 2.0
     }
@@ -134,7 +148,13 @@ impl Link {
         self.media.last_batch != Instant::ZERO && now < self.media.last_batch + MEDIA_IDLE_DURATION
     }
 
-    pub fn update_media(&mut self, now: Instant, demand: &MediaDemand, interval_s: f64) -> MediaStatus {
+    pub fn update_media(
+        &mut self,
+        now: Instant,
+        demand: &MediaDemand,
+        interval_s: f64,
+        max_gap_s: Option<f64>,
+    ) -> MediaStatus {
         self.controller.set_demand(now, demand);
         if !std::mem::replace(&mut self.media.sends_data, demand.has_data) && demand.has_data {
             self.schedule_feedback(now);
@@ -149,12 +169,14 @@ impl Link {
         let is_in_debt = self.config.is_batched && self.media.repair_credit < -MAX_DEBT_LENGTH / 2.0;
         let interval_s = if is_in_debt { interval_s.max(LONG_INTERVAL_S.into()) } else { interval_s };
         self.media.interval_s = interval_s as f32;
+        self.media.is_worker_busy = max_gap_s.is_some();
         MediaStatus {
             policy: *self.controller.policy(),
             media_rate: self.controller.get_media_rate(),
             confirmed_rate: self.controller.get_confirmed_media_rate(),
             is_rate_measured: self.controller.is_rate_measured(),
             send_interval: self.media.get_interval(),
+            max_gap: max_gap_s.map(|gap_s| Duration::from_micros((gap_s * 1e6) as u64)),
             shape: self.get_batch_shape(),
             queued_length: self.get_queued_length(Flow::Media),
             oldest_position: self.senders[Flow::Media as usize].get_oldest_position(),
@@ -228,6 +250,8 @@ impl Link {
         let media = &mut self.media;
         media.repair_credit = credit.clamp(-MAX_DEBT_LENGTH, MAX_CREDIT_LENGTH);
         let elapsed = now - std::mem::replace(&mut media.last_batch, now);
+        let earlier_duration_s = if elapsed.is_zero() { media.batch_duration_s } else { 0.0 };
+        media.batch_duration_s = earlier_duration_s + (batch.get_length() as f64 / source_rate.max(SPARE_RATE)) as f32;
         let train_length = (policy.padding_rate * PADDING_TRAIN_DURATION_S).max(min_train_length) as f32;
         let max_padding_length = if policy.padding_rate > 0.0 { 3.0 * train_length } else { 0.0 };
         media.padding_length += (policy.padding_rate * elapsed.as_secs_f64()) as f32 - wire_length;

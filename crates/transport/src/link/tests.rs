@@ -120,7 +120,7 @@ fn first_messages_of_a_viewer_share_a_batch_only_within_the_limit_of_an_unauthor
 fn create_viewer_link(interval_s: f64, rtt_ms: u64) -> Link {
     let mut link = Link { config: &VIEWER_CONFIG, ..create_link(false) };
     link.controller.set_initial_rtt(Duration::from_millis(rtt_ms));
-    link.update_media(START, &MediaDemand::default(), interval_s);
+    link.update_media(START, &MediaDemand::default(), interval_s, None);
     link
 }
 
@@ -157,7 +157,7 @@ fn probe_sends_a_train_although_redundancy_could_fill_its_rate() {
     let has_padding = |time_ms: u64| {
         let now = START + Duration::from_millis(time_ms);
         if time_ms.is_multiple_of(40) {
-            link.update_media(now, &demand, 0.0);
+            link.update_media(now, &demand, 0.0, None);
             link.push_media(now, &Batch::new([Bytes::from(vec![0; 176])].iter(), link.get_batch_shape()), 0);
         }
         take_datagrams(&mut link, time_ms).iter().any(|datagram| datagram.len() >= crate::packet::BASE_DATAGRAM_LENGTH)
@@ -192,7 +192,7 @@ fn batch_is_sealed_by_its_digests_once_six_links_of_a_busy_worker_have_sent_it()
         let mut shared_count = 0;
         for _ in 0..8 {
             let mut server = Link { config: &VIEWER_CONFIG, ..create_link(false) };
-            server.update_media(START, &MediaDemand::default(), interval_s);
+            server.update_media(START, &MediaDemand::default(), interval_s, None);
             server.push_media(START, &batch, 0);
             let datagrams = take_datagrams(&mut server, 0);
             shared_count += usize::from(datagrams[0][0] == crate::packet::PacketType::SharedData as u8);
@@ -209,7 +209,7 @@ fn busy_worker_gets_a_missing_report_without_a_ping_at_first() {
     for (interval_s, silence_ms, is_ping_expected) in [(0.02, 800, true), (0.3, 800, false), (0.3, 1300, true)] {
         let (mut server, now) =
             (Link { config: &VIEWER_CONFIG, ..create_link(false) }, START + Duration::from_millis(silence_ms));
-        server.update_media(now, &MediaDemand::default(), interval_s);
+        server.update_media(now, &MediaDemand::default(), interval_s, None);
         server.push_media(now, &batch, 0);
         let datagrams = take_datagrams(&mut server, silence_ms);
         assert_eq!(server.last_ping == now, is_ping_expected, "{interval_s} s, {silence_ms} ms");

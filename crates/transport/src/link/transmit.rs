@@ -232,7 +232,7 @@ impl Link {
             last_body_length: 0,
             requests_report,
             is_paced: burst.is_limited,
-            send_interval: self.media.get_interval(),
+            send_interval: self.media.get_expected_gap(),
             digest: None,
         };
         // A full queue drops the end of a burst, so urgent control goes first. A deferred message goes last, where its

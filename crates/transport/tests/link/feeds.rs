@@ -1,6 +1,8 @@
 //! Which frames a feed gives one viewer: at a join, across changes of layer, and on paths with a small MTU.
 
-use blindrelay_net::impairment::{LinkProfile, QueueKind};
+use std::time::Duration;
+
+use blindrelay_net::impairment::{Direction, LinkProfile, QueueKind};
 use blindrelay_proto::bundle::{FrameHeader, SealedFrame};
 use blindrelay_proto::{Bundle, StreamId, Track};
 use blindrelay_session::message::Start;
@@ -289,4 +291,62 @@ fn video_backlog_of_a_resumption_expires_and_the_layer_returns_without_a_probe()
     assert_continuous(&accepted, 1);
     assert_eq!(get_layer(accepted.last().unwrap()), 1);
     assert_eq!(broadcast.pair.server.counters().get("layer_lowered"), 0);
+}
+
+/// A keyframe makes a busy worker late, and pings and their answers would make it later still.
+#[test]
+fn viewer_of_a_busy_relay_delays_its_pings_only_after_a_keyframe() {
+    for is_keyframe in [true, false] {
+        let mut broadcast = Broadcast::join(create_profile(0.0, 20.0), 1, &LADDER[2..], 2000, 100);
+        let pair = &mut broadcast.pair;
+        pair.client.node_mut().set_link_config(pair.client_link, LinkRole::Viewer.get_config());
+        pair.server.raise_send_interval(Duration::from_millis(200));
+        broadcast.play(10_000);
+        loop {
+            let accepted = broadcast.play(1);
+            let has_keyframe = accepted.iter().any(|bundle| bundle.video.is_some_and(|header| header.is_keyframe));
+            if !accepted.is_empty() && has_keyframe == is_keyframe && broadcast.sequence % 50 < 25 {
+                break;
+            }
+        }
+        let pair = &mut broadcast.pair;
+        pair.set_profile(create_profile(100.0, 20.0));
+        let first_count = pair.client.get_stats(Direction::Outbound).datagram_count;
+        pair.run_for(450);
+        // One of the datagrams may be a report.
+        let sent_count = pair.client.get_stats(Direction::Outbound).datagram_count - first_count;
+        assert_eq!(sent_count <= 1, is_keyframe, "sent_count = {sent_count}");
+    }
+}
+
+#[test]
+fn child_relay_overtakes_the_viewers_of_a_late_worker() {
+    let mut broadcast = Broadcast::join(create_profile(0.0, 20.0), 1, &[], 2000, 0);
+    let mut links = Vec::new();
+    while links.len() < 40 {
+        let pair = &mut broadcast.pair;
+        pair.client.node_mut().connect(pair.now.instant, pair.contact, 0);
+        pair.run_for(300);
+        let event = pair.server.poll_event();
+        let Some(Event::Accepted { link }) = event else { panic!("unexpected {event:?}") };
+        pair.server.set_authorized(link);
+        if !links.is_empty() {
+            pair.server.set_link_config(link, LinkRole::Viewer.get_config());
+        }
+        broadcast.fanout.subscribe(pair.now.instant, link, Start::Recent(0));
+        links.push(link);
+    }
+    broadcast.pair.server.raise_send_interval(Duration::from_millis(100));
+    // A call serves at most four links, so a round of all takes 200 ms or more.
+    let mut child_times_ms = Vec::new();
+    for time_ms in (0..3000).step_by(20) {
+        broadcast.append_bundle(time_ms);
+        if broadcast.fanout.advance(broadcast.pair.now.instant, &mut broadcast.pair.server).contains(&links[0]) {
+            child_times_ms.push(time_ms);
+        }
+        broadcast.pair.run_for(20);
+    }
+    child_times_ms.retain(|time_ms| *time_ms >= 1000);
+    assert!(child_times_ms.len() >= 20, "{child_times_ms:?}");
+    assert!(child_times_ms.windows(2).all(|times| times[1] - times[0] <= 100), "{child_times_ms:?}");
 }

@@ -126,7 +126,7 @@ impl FeedScheduler {
         if !is_sent {
             self.send_batch(now, link, self.layer, status, cache, endpoint);
         }
-        Some(Turn { has_sent: !is_sent, next_time: now + KEYFRAME_POLL_INTERVAL })
+        Some(Turn::new(!is_sent, now + KEYFRAME_POLL_INTERVAL))
     }
 
     /// Returns the index and layer of an unsent keyframe, if the peer has no picture and it must be sent alone.

@@ -66,11 +66,22 @@ pub struct Turn {
     pub has_sent: bool,
     /// When the next turn is due, provided that there are bundles to send.
     pub next_time: Instant,
+    /// When it should have run at the latest. A worker that is behind serves the earliest deadline first.
+    pub deadline: Instant,
+}
+
+impl Turn {
+    /// Returns a turn whose successor has no slack.
+    fn new(has_sent: bool, next_time: Instant) -> Self {
+        Self { has_sent, next_time, deadline: next_time }
+    }
 }
 
 pub struct FeedScheduler {
     /// The cache index of the next bundle to send.
     pub next_index: u64,
+    /// The [`Turn::deadline`] of its next turn.
+    pub deadline: Instant,
     /// The feed carries layer 0 and this one if it `is_selective`, and otherwise every layer up to this one.
     pub layer: u8,
     is_selective: bool,
@@ -133,6 +144,7 @@ impl FeedScheduler {
         };
         Self {
             next_index,
+            deadline: now,
             layer,
             is_selective: request.is_some(),
             requested_layer,
@@ -190,10 +202,10 @@ impl FeedScheduler {
         }
         let Some(mut status) = endpoint.update_media(now, link, &demand) else {
             self.next_index = cache.get_end_index();
-            return Turn { has_sent: false, next_time: now };
+            return Turn::new(false, now);
         };
         if is_silent(now, status.last_received, status.rtt) {
-            return Turn { has_sent: false, next_time: now + MAX_POLL_INTERVAL };
+            return Turn::new(false, now + MAX_POLL_INTERVAL);
         }
         if let Some(turn) = self.send_keyframe(now, link, &status, cache, endpoint) {
             return turn;
@@ -219,7 +231,7 @@ impl FeedScheduler {
         let mut queued_length = status.queued_length as f64;
         let mut has_sent = false;
         if self.start_first_picture(now, &status, cache) {
-            return Turn { has_sent: false, next_time: now };
+            return Turn::new(false, now);
         }
         self.has_room_for_still = self.layer == 0 && self.is_still_affordable(now, &status, cache);
         let end_index = self.get_turn_end(now, &status, cache);
@@ -232,13 +244,13 @@ impl FeedScheduler {
         }
         self.is_behind = self.next_index < end_index;
         self.pending_index = status.oldest_position.filter(|_| self.is_behind).unwrap_or(self.next_index);
-        let next_time = if self.is_behind {
+        if self.is_behind {
             let drain_s = (queued_length - max_queued_length) / status.policy.pacing_rate;
-            now + Duration::from_secs_f64(drain_s.max(MIN_POLL_INTERVAL_S)).min(MAX_POLL_INTERVAL)
-        } else {
-            self.get_next_send(now, due_time, link, status.send_interval)
-        };
-        Turn { has_sent, next_time }
+            let delay = Duration::from_secs_f64(drain_s.max(MIN_POLL_INTERVAL_S)).min(MAX_POLL_INTERVAL);
+            return Turn::new(has_sent, now + delay);
+        }
+        let next_time = self.get_next_send(now, due_time, link, status.send_interval);
+        Turn { has_sent, next_time, deadline: status.max_gap.map_or(next_time, |gap| now + gap) }
     }
 
     /// Keeps the feed's phase, so that feeds that a stall made due together spread out again. When the interval grows,
