@@ -97,6 +97,7 @@ of its time, and its figures are not updated. The [docs](../README.md#documentat
 | [browser-carrier](browser-carrier.md) | Sans-I/O sessions, the emulated browser, and handshakes under loss |
 | [quic-sender](quic-sender.md) | A dedicated sender of 1-RTT packets, against quinn-proto |
 | [browser-capacity](browser-capacity.md) | Faster sealing, shedding acknowledgements, and floods of handshakes |
+| [keyframe-lateness](keyframe-lateness.md) | Why a thread fails at 80% utilization, and the final capacities |
 | [gateway-speed](gateway-speed.md) | The gateway's cost, and its own event loop for WebTransport |
 | [call-renditions](call-renditions.md) | How a call finds its way back to a higher rendition |
 | [udp-input](udp-input.md) | Bursts of UDP input |

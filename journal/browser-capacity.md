@@ -49,7 +49,7 @@ of 429, and makes 40 sends instead of 79.
 | Announcing a long `max_ack_delay` | It is fixed before the server knows whether the client is a viewer, and would lengthen the probe timeout of every handshake and call |
 | Receive offload | It would gain only against a generator that sends with segmentation offload, which no browser does |
 | A tag of a few bits, which wraps | An audience that joins together would be exempt together, and so return to the full load every few minutes |
-| Padding the client's datagrams, so that the filter could drop longer packets | It costs calls on narrow links their bytes |
+| Padding the client's datagrams, so that the filter could drop longer packets | It costs calls on narrow links their bytes. [A short padding](keyframe-lateness.md) later proved free |
 
 The costs: a close can be dropped, so that session ends by its idle timeout. The kernel counts the filter's drops as UDP receive errors. It also has one count for them and for
 a full buffer, so the socket checks its buffer before each read, and reports an overflow only for a second in which that was nearly full.
@@ -87,7 +87,7 @@ Three searches of two runs each at `97c897da`, which also has the shared-digest 
 | `capacity-browser` | 2,250, 2,450, 2,450, 2,650 | 2,450, 2,650 |
 | `capacity-browser-clean` | 3,600, 3,800, 4,000 | 3,600, 3,800, 3,800 |
 
-Every failure missed a bound on delay at 72 to 77% utilization, and one at 3,800 also violated P5. Their cause was not traced. 2,800 lossy viewers were not run at this commit, and had failed at every earlier one.
+Every failure missed a bound on delay at 72 to 77% utilization, and one at 3,800 also violated P5. [The cause](keyframe-lateness.md) was traced later. 2,800 lossy viewers were not run at this commit, and had failed at every earlier one.
 In another session on the same kind of host, `418123f` passed `capacity-lossy` with 2,400 native viewers in three runs of three, and with 2,800 and 3,200 in one each.
 
 [Twenty real pages](../docs/performance.md#browser-viewers-per-relay-core) beside 2,800 emulated ones resumed within 3 s in 31 of 34 failovers. In a run before standby sessions and that budget, it was 28 of 29,
