@@ -18,7 +18,7 @@ streams: a picture that ends in the next PES packet, recovery points without `ra
 
 | Option | Result |
 | --- | --- |
-| Always wait | Always right, but it adds a picture interval: 33 ms in a call, and a whole slide in a slide show. Not built |
+| Always wait | Always right, but it adds a picture interval: 33 ms in a call, and a whole slide in a slide show. Chosen for a file, whose delay does not matter |
 | End at stuffing or a stated length that has always been right | Chosen. A stated length now also needs stuffing, because a multiplexer that splits pictures does so to avoid it. After one wrong hint the stream always waits. That one picture has been sent truncated, and counts as damage |
 
 Renditions have the same trade. A picture waits for the others for two pictures, and one more for each that came late, up to 30.

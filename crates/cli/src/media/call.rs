@@ -17,7 +17,7 @@ use blindrelay_client::{
 use blindrelay_proto::{Invite, InviteId, StreamId};
 use clap::{Args, Subcommand};
 use serde_json::json;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 
 use super::MEDIA_HELP;
 use super::answer::{AnswerChoice, discard_typed_input, read_answers, show_question};
@@ -35,6 +35,8 @@ use crate::output::{Output, format_count};
 
 /// How often a listener reads its invites again.
 const RELOAD_INTERVAL: Duration = Duration::from_millis(100);
+/// A party stops waiting for its texts and files after an outage of this length. A listener has ended the call by then.
+const OUTAGE_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Subcommand)]
 pub enum CallCommand {
@@ -141,6 +143,7 @@ struct Party {
     /// Whether a reliable frame has been output, and whether a source's call was lost after that.
     has_reliable_output: Cell<bool>,
     is_output_interrupted: Cell<bool>,
+    is_connected: watch::Sender<bool>,
 }
 
 impl CallCommand {
@@ -254,6 +257,7 @@ impl Party {
             earlier_undelivered_count: Cell::new(0),
             has_reliable_output: Cell::new(false),
             is_output_interrupted: Cell::new(false),
+            is_connected: watch::Sender::new(false),
         }
     }
 
@@ -261,7 +265,7 @@ impl Party {
     async fn run_session(&self, options: &SessionOptions, source: Option<Source>, sink: Sink) -> Result<()> {
         let has_source = source.is_some();
         let send_items = async {
-            self.chat.send_items().await;
+            self.chat.send_items(self.wait_for_outage()).await;
             if !has_source {
                 self.hang_up().await;
             }
@@ -272,6 +276,17 @@ impl Party {
             result = run_session(self.output, options, self, source, sink) => result,
         };
         result.and(self.chat.check_delivery())
+    }
+
+    /// Returns once a call that was connected has not been for `OUTAGE_TIMEOUT`.
+    async fn wait_for_outage(&self) {
+        let mut states = self.is_connected.subscribe();
+        loop {
+            let _ = states.wait_for(|is_connected| !is_connected).await;
+            if tokio::time::timeout(OUTAGE_TIMEOUT, states.wait_for(|is_connected| *is_connected)).await.is_err() {
+                return;
+            }
+        }
     }
 
     /// Applies each answer to the call that rings. An answer that was typed earlier applies to no later call.
@@ -424,6 +439,7 @@ impl Client for Party {
         loop {
             match self.call.next_event().await? {
                 CallEvent::State(state) => {
+                    self.is_connected.send_replace(matches!(state, CallState::Connected { .. }));
                     match state {
                         CallState::Connected { .. } => self.chat.start_chat(self.call.get_connected_handle()),
                         CallState::Ended(_) => self.chat.close_chat().await,

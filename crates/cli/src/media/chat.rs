@@ -112,7 +112,8 @@ impl ChatSession {
     }
 
     /// Sends the texts and files of the flags in the first call, and returns when they are confirmed or one has failed.
-    pub async fn send_items(&self) {
+    /// `outage` is polled from the answer on, and fails them.
+    pub async fn send_items(&self, outage: impl Future<Output = ()>) {
         let chat = self.current.subscribe().wait_for(Option::is_some).await.ok().and_then(|chat| chat.clone());
         let Some(chat) = chat else { return };
         self.is_sending_items.send_replace(true);
@@ -125,7 +126,10 @@ impl ChatSession {
             }
             Ok(())
         };
-        self.failure.replace(send_all.await.err());
+        self.failure.replace(tokio::select! {
+            result = send_all => result.err(),
+            () = outage => Some("the text or the files were not confirmed, because the other party does not answer".to_owned()),
+        });
         self.is_sending_items.send_replace(false);
     }
 

@@ -132,3 +132,14 @@ fn file_that_changes_during_its_transfer_is_a_failure() {
     caller.wait_for_stderr("has changed during the transfer");
     listener.wait_for_stderr("file_failed");
 }
+
+#[test]
+fn caller_with_only_a_file_fails_when_the_listener_has_died() {
+    let cluster = Cluster::start(1, 1);
+    std::fs::create_dir(cluster.get_path("files")).unwrap();
+    std::fs::File::create(cluster.get_path("files/memo.pdf")).unwrap().set_len(200 << 20).unwrap();
+    let (listener, mut caller) = cluster.start_call("--save-files inbox", "--send-file files/memo.pdf");
+    drop(listener);
+    caller.assert_exit(3);
+    caller.wait_for_stderr("were not confirmed");
+}

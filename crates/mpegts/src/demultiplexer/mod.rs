@@ -43,6 +43,8 @@ pub struct DemultiplexerStats {
 /// What the streams have produced.
 #[derive(Default)]
 struct Output {
+    /// Whether only the next picture or the end of the input ends a picture.
+    is_recording: bool,
     renditions: RenditionGrouper,
     groups: VecDeque<Vec<AccessUnit>>,
     stats: DemultiplexerStats,
@@ -66,6 +68,15 @@ enum Media {
 }
 
 impl Media {
+    /// Releases a recording's picture that looks complete, because no successor will confirm its end.
+    fn release_picture_before_damage(&mut self, output: &mut Output) {
+        if let Self::Video(video) = self
+            && output.is_recording
+        {
+            video.flush(false, output);
+        }
+    }
+
     /// Discards the unit that later input would complete, and returns whether there was one.
     fn handle_loss(&mut self) -> bool {
         match self {
@@ -97,6 +108,7 @@ impl Stream {
             (PesEvent::End(_), Media::Audio(_)) => {}
             (PesEvent::End(hint), Media::Video(video)) => video.handle_hint(hint, output),
             (PesEvent::Damage, media) => {
+                media.release_picture_before_damage(output);
                 media.handle_loss();
                 output.stats.damage_count += 1;
             }
@@ -142,6 +154,12 @@ pub struct Demultiplexer {
 }
 
 impl Demultiplexer {
+    /// Returns a demultiplexer for input whose delay does not matter. It never truncates a picture, because each waits for
+    /// the start of the next.
+    pub fn for_recording() -> Self {
+        Self { output: Output { is_recording: true, ..Output::default() }, ..Self::default() }
+    }
+
     /// Processes the next bytes of the stream. Call [`poll_units`](Self::poll_units) until it returns `None` afterwards.
     pub fn push_bytes(&mut self, bytes: &[u8]) {
         let mut buffer = std::mem::take(&mut self.buffer);
@@ -160,6 +178,9 @@ impl Demultiplexer {
                     if std::mem::take(&mut self.is_synchronized) {
                         // A stream's counter does not show the loss of a multiple of 16 packets.
                         self.output.stats.damage_count += 1;
+                        self.streams
+                            .iter_mut()
+                            .for_each(|stream| stream.media.release_picture_before_damage(&mut self.output));
                         self.discard_partial_units();
                     }
                     remainder = &remainder[1..];
@@ -171,9 +192,11 @@ impl Demultiplexer {
     }
 
     /// Releases the pictures that look complete, and wait only for the start of the next. Call it when the input pauses.
-    /// A picture still waits for its other renditions.
+    /// A picture still waits for its other renditions, and one of a recording for its successor.
     pub fn flush(&mut self) {
-        self.flush_streams(false);
+        if !self.output.is_recording {
+            self.flush_streams(false);
+        }
     }
 
     /// Releases everything at the end of the input.
@@ -254,7 +277,7 @@ impl Demultiplexer {
         if self.layout.as_ref() == Some(&layout) {
             return;
         }
-        self.flush();
+        self.flush_streams(false);
         self.output.release_pictures();
         self.output.stats.damage_count += self.discard_partial_units();
         self.output.renditions = RenditionGrouper::new(layout.video_streams.len());

@@ -94,9 +94,9 @@ impl PictureSplitter {
         }
     }
 
-    /// Returns the open picture if `hint` is reliable.
-    pub fn handle_hint(&mut self, hint: EndHint) -> Option<CodedPicture> {
-        let length = Some(self.buffer.as_bytes().len()).filter(|length| *length > 0)?;
+    /// Records `hint`, and returns whether it is reliable.
+    pub fn record_hint(&mut self, hint: EndHint) -> bool {
+        let length @ 1.. = self.buffer.as_bytes().len() else { return false };
         let has_earlier_hint = self.open.hint.replace((length, hint)).is_some_and(|(index, _)| index < length);
         if has_earlier_hint || self.open.first_slice_index.is_none() || self.open.next_header_index.is_some() {
             self.confirmed_hint_count = None;
@@ -106,7 +106,7 @@ impl PictureSplitter {
             None => self.confirmed_hint_count >= Some(MIN_CONFIRMED_HINT_COUNT),
         };
         // A multiplexer that avoids stuffing moves the end of a picture into the next PES packet.
-        if is_confirmed && hint.has_stuffing { self.flush() } else { None }
+        is_confirmed && hint.has_stuffing
     }
 
     /// Returns the open picture if it ends at a hint, and no hint has been wrong.

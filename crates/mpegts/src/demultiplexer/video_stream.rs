@@ -56,8 +56,8 @@ impl VideoStream {
     }
 
     pub fn handle_hint(&mut self, hint: EndHint, output: &mut Output) {
-        if let Some(picture) = self.splitter.handle_hint(hint) {
-            self.handle_picture(picture, output);
+        if self.splitter.record_hint(hint) && !output.is_recording {
+            self.flush(false, output);
         }
     }
 

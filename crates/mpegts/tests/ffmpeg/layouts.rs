@@ -206,6 +206,37 @@ fn multiplexer_may_start_to_avoid_stuffing() {
 }
 
 #[test]
+fn no_picture_of_a_recording_is_released_too_early() {
+    if is_ffmpeg_missing() {
+        return;
+    }
+    let units = encode_units(4, &format!("{H264_OPUS} -an -sc_threshold 0"));
+    let mut starts = list_starts(&units);
+    starts[70..].iter_mut().for_each(|start| *start -= 9);
+    let mut demultiplexer = Demultiplexer::for_recording();
+    for packet in packetize_units(&units, &starts, Style::Unbounded).chunks(PACKET_LENGTH) {
+        demultiplexer.push_bytes(packet);
+        demultiplexer.flush();
+    }
+    demultiplexer.finish();
+    assert_eq!(demultiplexer.get_stats(), DemultiplexerStats::default());
+    let payloads = std::iter::from_fn(|| demultiplexer.poll_units()).map(|group| group[0].payload.clone());
+    assert!(payloads.eq(units.into_iter().map(|unit| unit.payload)));
+}
+
+#[test]
+fn recording_of_joined_segments_loses_no_picture() {
+    if is_ffmpeg_missing() {
+        return;
+    }
+    let mut demultiplexer = Demultiplexer::for_recording();
+    demultiplexer.push_bytes(&encode_stream(2, &format!("{H264_OPUS} -an")).repeat(3));
+    demultiplexer.finish();
+    assert_eq!(std::iter::from_fn(|| demultiplexer.poll_units()).count(), 180);
+    assert_eq!(demultiplexer.get_stats().skipped_picture_count, 0);
+}
+
+#[test]
 fn picture_that_was_released_too_early_is_counted_once() {
     if is_ffmpeg_missing() {
         return;

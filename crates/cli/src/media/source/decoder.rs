@@ -6,6 +6,7 @@ use anyhow::Result;
 use blindrelay_client::{Frame, OutgoingFrame, Track, get_now};
 use blindrelay_mpegts::{DatagramDetector, Demultiplexer, PACKET_LENGTH, is_stream_start};
 
+use super::InputMode;
 use crate::failure::failure;
 use crate::media::endpoint::MediaFormat;
 use crate::media::framing::FrameParser;
@@ -26,6 +27,7 @@ pub struct DiscardedFrames {
 
 pub struct InputDecoder {
     requested_format: MediaFormat,
+    mode: InputMode,
     /// For a byte stream, its first bytes replace `Auto`.
     format: MediaFormat,
     /// The start of a byte stream whose format is not yet known.
@@ -47,15 +49,20 @@ pub struct InputDecoder {
 }
 
 impl InputDecoder {
-    pub fn new(format: MediaFormat) -> Self {
+    pub fn new(format: MediaFormat, mode: InputMode) -> Self {
         Self {
             requested_format: format,
+            mode,
             format,
             undetected_bytes: Vec::new(),
             detector: DatagramDetector::default(),
             parser: FrameParser::default(),
             opaque_datagrams: VecDeque::new(),
-            demultiplexer: Demultiplexer::default(),
+            demultiplexer: if mode == InputMode::File {
+                Demultiplexer::for_recording()
+            } else {
+                Demultiplexer::default()
+            },
             has_stream_bytes: false,
             broken_renditions: 0,
             is_keyframe_discarded: false,
@@ -68,7 +75,7 @@ impl InputDecoder {
     pub fn reset(&mut self) {
         let mut earlier_totals = Totals::default();
         self.update_totals(&mut earlier_totals);
-        *self = Self { earlier_totals, ..Self::new(self.requested_format) };
+        *self = Self { earlier_totals, ..Self::new(self.requested_format, self.mode) };
     }
 
     /// Drops the incomplete frames of an encoder that has failed, and counts them as damaged.
@@ -236,7 +243,7 @@ mod tests {
 
     #[test]
     fn m2ts_input_is_an_error() {
-        let mut decoder = InputDecoder::new(MediaFormat::Mpegts);
+        let mut decoder = InputDecoder::new(MediaFormat::Mpegts, InputMode::File);
         assert!(decoder.check_end().is_ok());
         decoder.push_bytes(&[&[0, 0, 0, 0, 0x47, 0x40, 0, 0x10][..], &[0; PACKET_LENGTH - 4]].concat().repeat(20));
         decoder.handle_end();
@@ -245,7 +252,7 @@ mod tests {
 
     #[test]
     fn first_datagram_is_released_by_a_pause_or_discarded_and_counted() {
-        let [mut paused, mut discarded] = [(); 2].map(|()| InputDecoder::new(MediaFormat::Auto));
+        let [mut paused, mut discarded] = [(); 2].map(|()| InputDecoder::new(MediaFormat::Auto, InputMode::Live));
         for decoder in [&mut paused, &mut discarded] {
             decoder.push_datagram(b"text".to_vec());
         }

@@ -112,7 +112,7 @@ impl Source {
             warning: None,
             follows_audio_bitrate: false,
             producer,
-            decoder: InputDecoder::new(format),
+            decoder: InputDecoder::new(format, mode),
             arrival_time: Instant::now(),
             pause_timer: None,
             has_ended: false,
