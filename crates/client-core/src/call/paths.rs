@@ -93,7 +93,7 @@ pub struct PathSet {
     /// When the call last left a silent link. A short silence is mostly loss, after which it may return to the zone.
     last_silence: Option<Instant>,
     has_returned: bool,
-    /// The end of the search that the last failure of a link began.
+    /// The end of the latest search.
     search_end: Instant,
     next_ping: Instant,
     pub loss_monitor: LossMonitor,
@@ -232,11 +232,16 @@ impl PathSet {
         connection.get_healthy_links(now).into_iter().filter(|link| Some(*link) != self.current).find(is_bridged)
     }
 
+    /// Keeps `SEARCH_LINK_COUNT` links for `SEARCH_DURATION`.
+    pub fn start_search(&mut self, now: Instant) {
+        self.search_end = now + SEARCH_DURATION;
+    }
+
     /// Keeps links to `min_count` relays, or to more after a failure or while all are suspect. The selector must not have
     /// seen the failure yet, or its first round of handshakes lacks the added one.
     pub fn update_link_count(&mut self, now: Instant, min_count: usize, connection: &mut RelayConnection) {
         if self.current.is_some_and(|link| connection.has_failed(now, link)) {
-            self.search_end = now + SEARCH_DURATION;
+            self.start_search(now);
         }
         // The selector drops the link with the worst rank, and the current one may have been chosen over a better-ranked one.
         let get_rank = |link| connection.selector.get_rank(link);

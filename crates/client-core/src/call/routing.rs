@@ -194,6 +194,10 @@ impl CallNode {
         let shortfall = self.sender.get_shortfall();
         let standby = shortfall.and_then(|_| self.paths.find_standby(now, &self.connection));
         self.paths.standby_probe.advance(now, shortfall, standby, &mut self.connection.endpoint);
+        // Earlier faults can leave the parties with different standbys. The first ones may still await their bridge.
+        if !self.sender.is_starting(now) && self.paths.standby_probe.poll_search(now) {
+            self.paths.start_search(now);
+        }
     }
 
     /// Moves to the path at `link` with all media, if `payload` shows that it carries them.

@@ -153,7 +153,8 @@ impl MediaSender {
         }
     }
 
-    fn is_starting(&self, now: Instant) -> bool {
+    /// Returns whether the session has had a link for less than `FIRST_PICTURE_DURATION`.
+    pub fn is_starting(&self, now: Instant) -> bool {
         self.start_time.is_none_or(|time| now < time + FIRST_PICTURE_DURATION)
     }
 

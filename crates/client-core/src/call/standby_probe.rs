@@ -68,6 +68,8 @@ pub struct StandbyProbe {
     last_shortfall: Instant,
     next_train: Instant,
     attempt_count: u32,
+    /// Whether this shortfall has started a search for a standby.
+    has_searched: bool,
     train_id: u8,
     sent_train: Option<SentTrain>,
     /// The newest on each link.
@@ -85,7 +87,7 @@ impl StandbyProbe {
     ) {
         if shortfall.is_some() && self.shortfall.is_none() {
             if now >= self.last_shortfall + QUIET_DURATION {
-                self.attempt_count = 0;
+                (self.attempt_count, self.has_searched) = (0, false);
                 self.next_train = now;
             }
             self.next_train = self.next_train.max(now + FIRST_DELAY);
@@ -97,6 +99,12 @@ impl StandbyProbe {
         if let Some(link) = standby.filter(|_| now >= self.next_train) {
             self.start_probe(now, link, endpoint);
         }
+    }
+
+    /// Returns whether the first train of a shortfall is overdue for lack of a standby, once.
+    pub fn poll_search(&mut self, now: Instant) -> bool {
+        let is_overdue = self.shortfall.is_some() && self.attempt_count == 0 && now >= self.next_train;
+        is_overdue && !std::mem::replace(&mut self.has_searched, true)
     }
 
     pub fn remove_link(&mut self, link: LinkId) {

@@ -281,6 +281,11 @@ impl ViewerNode {
                     }
                     self.send_subscription(link);
                     self.send_key_cursor(link);
+                    // Such a trial's video starts between keyframes, so its relay requests none.
+                    if self.connection.selector.is_comparison(link) && self.renditions.is_video_omitted(now.instant) {
+                        self.keyframe_requests.record_request();
+                        self.keyframe_requests.send_due_request(now.instant, Some(link), &mut self.connection.endpoint);
+                    }
                 }
                 ConnectionEvent::Bundle(link, bytes) => self.handle_bundle(now, link, bytes),
                 ConnectionEvent::Message(link, message) => self.handle_message(now, link, message),

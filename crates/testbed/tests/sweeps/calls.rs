@@ -153,6 +153,19 @@ fn calls_keep_p5_when_two_relays_narrow_in_turn() {
     }
 }
 
+/// Some parties cannot reach one relay, so their standby is not their peer's.
+#[test]
+fn calls_leave_a_narrow_relay_although_their_parties_have_different_standbys() {
+    let text = "name = 'calls'\nseed = 1\nduration_s = 15\ncluster = { relay_count = 4, roster_count = 1 }
+        media.call = { audio_kbps = 32, video_kbps = 600 }
+        link.l = { rtt_ms = 30 }\nlink.blocked = { rtt_ms = 30, blocked_relay_percent = 25 }
+        link.sick = { rtt_ms = 60, bandwidth_kbps = 400 }
+        network = { backbone = 'l', publisher = 'l', clients = { l = 1, blocked = 1 } }
+        calls = { count = 8, media = 'call', video_share = 1, ramp_s = 1 }
+        event = [{ at_s = 6, action = 'set_link', target = 'relay:random', link = 'sick' }]";
+    assert_sweep_passes(text, &FaultConfig::default());
+}
+
 /// Forging costs a real relay so much CPU time that its links seem narrow at first. It still forwards probes afterwards.
 #[test]
 fn calls_leave_an_altering_relay_at_once_and_do_not_return() {

@@ -176,6 +176,17 @@ fn publisher_does_not_return_to_its_dead_ingest_relay() {
     assert_sweep_passes(text, &FaultConfig::default());
 }
 
+#[test]
+fn viewer_that_leaves_a_narrow_relay_requests_a_keyframe() {
+    let text = "name = 'failover'\nseed = 1\nduration_s = 15\ncluster = { relay_count = 3, roster_count = 1 }
+        media.m = { audio_kbps = 32, video_kbps = 1200, keyframe_interval_s = 20 }
+        link.l = { rtt_ms = 30 }\nlink.sick = { rtt_ms = 60, bandwidth_kbps = 200 }
+        network = { backbone = 'l', publisher = 'l', clients = { l = 1 } }
+        broadcast = [{ name = 'b', media = 'm', ramp_s = 1, viewer_count = 9 }]
+        event = [{ at_s = 6, action = 'set_link', target = 'relay:random', link = 'sick' }]";
+    assert_sweep_passes(text, &FaultConfig::default());
+}
+
 /// One relay loses all others, and the publisher's uplink has room for one copy of the stream.
 fn create_isolation_text(relay_count: u32) -> String {
     format!(
