@@ -52,3 +52,5 @@ fail.
 from 6.5 to 15 s after a low rate, where it passes the bottleneck. A plateau from 5 to 14 s ended too soon (510 kbit/s). The cost is about 6 s more after a bottleneck has ended.
 
 The plateau of the estimate's growth ends after 20 s instead of 15. It ended just as the estimate reached the last bottleneck, and the next event was then above it.
+
+Its speed is a fifth instead of a quarter since video returns sooner after a step down: one seed's event had reached 503 of 500 kbit/s before the bucket was empty.

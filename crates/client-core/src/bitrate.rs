@@ -24,7 +24,7 @@ const GROWTH_S: f64 = 10.0;
 /// In this range of `t` the estimate has used up its headroom, and `t`
 /// advances at `PLATEAU_SPEED`. As in CUBIC, it so passes the last bottleneck slowly, and overflows a bucket by little.
 const PLATEAU_S: std::ops::Range<f64> = 6.5..20.0;
-const PLATEAU_SPEED: f64 = 0.25;
+const PLATEAU_SPEED: f64 = 0.2;
 const HISTORY_DURATION: Duration = Duration::from_secs(30);
 /// Rates within this factor share an entry of `min_rates`, which bounds its length.
 const RATE_RESOLUTION: f64 = 1.02;
