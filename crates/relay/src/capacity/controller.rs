@@ -39,7 +39,7 @@ const MIN_VIDEO_SHARE: f64 = 0.1;
 /// Later batches make viewers stall, ping and search. A utilization cannot exceed 1, so it then counts by this factor.
 const MAX_LATENESS: Duration = Duration::from_millis(600);
 const LATE_FACTOR: f64 = 1.33;
-/// A crowd of resumptions that makes batches later than this gets no cached video, which would cost more than its handshakes.
+/// A crowd of resumptions that makes batches later than this gets little cached video, which would cost more than its handshakes.
 const MAX_CATCH_UP_LATENESS: Duration = Duration::from_millis(150);
 /// The weight of one sample in each mean.
 const SMOOTHING_WEIGHT: f64 = 0.25;

@@ -358,6 +358,25 @@ fn browsers_resume_within_3_s_at_a_last_relay_near_its_cpu_limit() {
     }
 }
 
+/// The relays die 0.6 s before a keyframe, so the next one is too late for P5. A large audience has used up the early
+/// keyframes that an encoder grants.
+#[test]
+fn video_resumes_at_a_recent_keyframe_of_a_busy_last_relay() {
+    let text = "name = 'survivor'\nseed = 1\nduration_s = 18\ncluster = { relay_count = 3, roster_count = 1 }
+        simulator = { relay_slowdown = 28 }
+        media.m = { audio_kbps = 32, video_kbps = 1200, obeys_keyframe_requests = false }
+        link.s = { loss_percent = 5, rtt_ms = 20 }\nlink.l = { loss_percent = 20, rtt_ms = 80, jitter_ms = 10 }
+        network = { backbone = 's', publisher = 's', clients = { s = 0.5, l = 0.5 }, carriers = { webtransport = 1 } }
+        broadcast = [{ name = 'b', media = 'm', ramp_s = 5, viewer_count = 80 }]
+        event = [{ at_s = 11.4, action = 'kill', target = 'relay:random', count = 2 }]";
+    let mut scenario = Scenario::parse(text).unwrap();
+    for seed in 1..=5 {
+        scenario.seed = seed;
+        let report = simulate(&scenario, &FaultConfig::default()).report;
+        assert!(report.is_passed, "{report}");
+    }
+}
+
 /// The host withholds the thread's CPU for 100 of every 250 ms, which leaves the time for the audio of about 700 viewers.
 #[test]
 fn full_relay_on_a_contended_host_keeps_everyone_playing() {

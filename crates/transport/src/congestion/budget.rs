@@ -53,7 +53,7 @@ pub struct VideoLimit {
     pub lowest_rate: f64,
     /// Whether a rendition beyond the limit stops at once, instead of at a keyframe of a lower one.
     pub is_urgent: bool,
-    /// Whether the video of a resuming viewer waits for the next keyframe, instead of continuing from the cache.
+    /// Whether the video of a resuming viewer starts at a recent or the next keyframe, instead of continuing from the cache.
     pub skips_backlog: bool,
 }
 
@@ -161,20 +161,24 @@ impl EgressBudget {
         }
     }
 
+    pub fn skips_backlog(&self) -> bool {
+        self.video_limit.is_some_and(|limit| limit.skips_backlog)
+    }
+
     pub fn viewer_rates(&self) -> ViewerRates {
         self.viewer_rates
     }
 
     /// Caps the new feed of the batched `link` to what the last update has left. The viewers of a failed relay arrive
     /// together, and would fill a queue before the next one.
-    pub fn admit_feed(&mut self, now: Instant, link: &mut Controller, class: LinkClass, is_resuming: bool) {
+    pub fn admit_feed(&mut self, now: Instant, link: &mut Controller, class: LinkClass) {
         let request = link.get_video_request(now);
         // A network that is limited in datagrams may be overloaded without a learned rate.
         let needs_probe = self.is_learned_rate_reached || now < self.recovery_end;
         let (shared_rate, shared_lowest_rate) =
             self.limit.as_ref().map_or((f64::INFINITY, f64::INFINITY), |limit| limit.get_spare_rates(BOTTLENECK_SHARE));
         let mut step_count = match request.get_video_rate() {
-            _ if needs_probe || (is_resuming && self.video_limit.is_some_and(|limit| limit.skips_backlog)) => 0,
+            _ if needs_probe => 0,
             rate if rate <= self.spare_rate.min(shared_rate) => request.step_count,
             _ => {
                 request.step_count.min((request.step_rates[0] <= self.lowest_spare_rate.min(shared_lowest_rate)).into())

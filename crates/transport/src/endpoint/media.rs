@@ -16,9 +16,15 @@ impl Endpoint {
             link.start_media(now, demand, layer);
             if link.config.is_batched {
                 let class = link.get_class();
-                self.budget.admit_feed(now, &mut link.controller, class, link.join_end == Instant::ZERO);
+                self.budget.admit_feed(now, &mut link.controller, class);
             }
         }
+    }
+
+    /// Returns whether the [`VideoLimit`] leaves a new feed of `link` no time for the video that its viewer has missed.
+    pub fn skips_backlog(&self, link: LinkId) -> bool {
+        let link = self.get_link(link);
+        self.budget.skips_backlog() && link.is_some_and(|link| link.config.is_batched && link.join_end == Instant::ZERO)
     }
 
     /// Records the `demand` of the feed of `link`, and returns what it may send, or `None` if `link` is not established.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use blindrelay_proto::Instant;
 use blindrelay_proto::bundle::LayerSet;
+use blindrelay_proto::timeouts::MAX_KEYFRAME_AGE;
 use blindrelay_transport::{Endpoint, LinkId, MediaStatus};
 
 use super::layers::find_offered_layer;
@@ -24,6 +25,8 @@ pub const BACKLOG_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_STILL_DELAY_S: f64 = 0.5;
 const MAX_CALL_STILL_DELAY_S: f64 = 0.25;
 const MIN_STILL_INTERVAL: Duration = Duration::from_millis(900);
+/// A busy worker still sends a resuming viewer this much cached video. After an older keyframe, the next is due as soon.
+const MAX_CATCH_UP_AGE: Duration = Duration::from_millis(MAX_KEYFRAME_AGE.as_millis() as u64 / 2);
 
 /// The start of a feed at a cached keyframe.
 pub struct Join {
@@ -140,6 +143,15 @@ impl FeedScheduler {
         cache
             .find_keyframe(now)
             .filter(|(index, layer)| *index >= self.next_index && is_keyframe_affordable(*index, *layer, status, cache))
+    }
+
+    /// Makes the video of a feed that is over `MAX_CATCH_UP_AGE` behind start at a keyframe that is not.
+    pub(super) fn skip_cached_video(&mut self, now: Instant, cache: &Cache, endpoint: &mut Endpoint) {
+        let recent_index = cache.find_since(now, MAX_CATCH_UP_AGE);
+        if self.layer > 0 && self.join.is_none() && self.next_index < recent_index {
+            (self.layer, self.min_switch_index) = (0, self.min_switch_index.max(recent_index));
+            endpoint.counters_mut().increment("cached_video_skipped");
+        }
     }
 
     /// Skips a joiner's backlog after its keyframe if that cannot arrive in time.

@@ -199,6 +199,9 @@ impl FeedScheduler {
         let demand = self.get_demand(now, cache);
         if !std::mem::replace(&mut self.is_started, true) {
             endpoint.start_media(now, link, &demand, self.allowed_layer.into());
+            if endpoint.skips_backlog(link) {
+                self.skip_cached_video(now, cache, endpoint);
+            }
         }
         let Some(mut status) = endpoint.update_media(now, link, &demand) else {
             self.next_index = cache.get_end_index();
