@@ -55,7 +55,7 @@ the testbed's verdict. Most are new signatures, or expected failures that now pa
 | --- | --- |
 | The lossy handshakes are 4,000 with under 20 late ones, for 1,000 with under 5 | The rates are the same. QUIC's own randomness makes each run a new sample, so the larger one only decides more reliably |
 | A contended host runs 3 seeds, for 20 | The former test stopped at its first failure, and required 105 viewers. The new one requires all 600, and passed once on 20 seeds, which took 427 s |
-| `tight-links` and five sweeps run 20 seeds, where their expected failures searched 200 or 400 | Twenty is what passing sweeps have, and a search that finds nothing is too slow for CI. |
+| `tight-links` and five sweeps run 20 seeds, where their expected failures searched 200 or 400 | Twenty is what passing sweeps have, and a search that finds nothing is too slow for CI. Run once, each sweep kept P5 on 100 seeds, and `tight-links` on 80 further ones. `joiners_that_try_a_second_relay_get_one_rendition_from_both` met its bound of 0.1% frozen on only 88 of 100, so it has no margin |
 | A last relay's test bounds the frozen share, where it required no `video_suspended` | That counter went with the former overload rules. The share is its effect |
 | The transfers of `stalls.rs` wait up to 20 s for their receipts, for 3 s | The sender's buffer now accepts frames long before they leave, so 3 s after the last one means something else. Both forms require every frame, and neither bounds the total |
 | A viewer that leaves is no longer locked out within 3 s | No promise covers that. A removal, a revocation and an expiry after the leave are each tested with the 3 s |
@@ -64,4 +64,5 @@ the testbed's verdict. Most are new signatures, or expected failures that now pa
 | The flood of one ticket has shorter bursts | Its rate and bounds are the same. The bursts had stalled the flood's own links |
 | `62f7965d` and `e023698a` loosened three bounds of narrow calls | `6a84bde5` set them to their first values or below |
 
-`2e820bd4` made `calls_leave_an_altering_relay_at_once_and_do_not_return` an expected failure, with a row among the known issues. Its seeds and bounds are unchanged.
+`2e820bd4` made `calls_leave_an_altering_relay_at_once_and_do_not_return` an expected failure, with a row among the known issues. Its seeds and bounds are unchanged,
+and it passes again since `e6d3e30c`.

@@ -70,9 +70,14 @@ fn repaired_audio_stays_fresh_if_both_parties_have_round_trips_of_700_ms() {
 }
 
 #[test]
-#[should_panic(expected = "count as stale")]
 fn audio_stays_fresh_if_both_parties_have_round_trips_of_800_ms() {
     assert_distant_audio_arrives(800.0, 0.0);
+}
+
+#[test]
+#[should_panic(expected = "count as stale")]
+fn audio_stays_fresh_if_both_parties_have_round_trips_of_900_ms() {
+    assert_distant_audio_arrives(900.0, 0.0);
 }
 
 #[test]
