@@ -28,7 +28,7 @@ pub const BASE_DATAGRAM_LENGTH: usize = 952;
 pub const LONG_DATAGRAM_LENGTH: usize = 1420;
 pub const MAX_REQUEST_COUNT: usize = 64;
 /// The values of [`Preamble::send_interval`], by their code of three bits.
-const SEND_INTERVALS_MS: [u16; 8] = [0, 180, 200, 220, 240, 270, 300, 380];
+const SEND_INTERVALS_MS: [u16; 8] = [0, 200, 220, 240, 260, 280, 300, 380];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::FromRepr)]
 #[repr(u8)]
@@ -150,7 +150,7 @@ pub struct Preamble {
     pub is_combined: bool,
     /// The sender has found that the path of this call's link has little room beside audio.
     pub is_narrow: bool,
-    /// The expected time until the sender's next batch. It arrives rounded down, as 180 to 380 ms or as zero.
+    /// The expected time until the sender's next batch. It arrives rounded down, as 200 to 380 ms or as zero.
     pub send_interval: Duration,
 }
 
@@ -363,7 +363,7 @@ pub struct RepairRequest {
 
 #[test]
 fn send_interval_arrives_rounded_down_and_leaves_the_flags_alone() {
-    for (interval_ms, expected_ms) in [(0, 0), (179, 0), (180, 180), (259, 240), (300, 300), (5000, 380)] {
+    for (interval_ms, expected_ms) in [(0, 0), (199, 0), (200, 200), (259, 240), (300, 300), (5000, 380)] {
         let send_interval = Duration::from_millis(interval_ms);
         let encoding = Preamble { send_interval, ..Preamble::new(0, BodyType::MediaSymbol) }.encode();
         assert_eq!(Preamble::decode(0, &encoding).unwrap().0.send_interval, Duration::from_millis(expected_ms));

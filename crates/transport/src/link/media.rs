@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use blindrelay_proto::Instant;
+use blindrelay_proto::timeouts::{MAX_INTERVAL_STRETCH, MAX_SEND_INTERVAL};
 
 use super::audio_repair::AudioRepair;
 use super::datagram_size::DatagramSize;
@@ -122,7 +123,9 @@ impl MediaState {
     /// a keyframe at once, so the next batch after a long one is late.
     pub fn get_expected_gap(&self) -> Duration {
         let round_s = if self.is_worker_busy { BYTE_TIME_SHARE * self.batch_duration_s } else { 0.0 };
-        Duration::from_micros((self.interval_s.max(round_s) * 1e6) as u64)
+        // An overloaded path's interval can be longer, but its viewer has an allowance of its own for that.
+        let interval = self.get_interval().min(MAX_SEND_INTERVAL + MAX_INTERVAL_STRETCH);
+        interval.max(Duration::from_micros((round_s * 1e6) as u64))
     }
 
     pub fn has_repair_credit(&self) -> bool {
