@@ -43,6 +43,25 @@ with real processes, each enrolled relay in a network namespace. With a release 
 Three of the runs with a loss were traced. In two, viewers reported a stall and a gap before the drain, while the CPUs were saturated. In the third, a viewer reported during the drain that the
 relays were full, and lost 67 frames. An idle machine has not been measured. At optimization level 1, three runs took 8.5 to 15.9 s and lost up to 15,326 frames.
 
+### Where the frames were lost
+
+Two runs on two CPUs lost 657 and 9,087 frames, and the logs of the viewers with a gap showed three causes. None was the handover of a move.
+
+| Cause | Outcome |
+| --- | --- |
+| The start of 40 processes left the listed relays, each one process among 284, without CPU time for 2 to 5 s. Links give a block up after 1 s, and a relay retains 3 s | Most of the loss. It is an outage, and it is reported as one |
+| A viewer was not scheduled for about 1.1 s | Probably the [window in which a pause looks like a restore](bug-paused-receiver-skips-frames.md) |
+| The starved listed relays admitted about 70 viewers each, and the draining ones exited after 4 s with viewers left | Fixed: an enrolled relay drains for up to 25 s. Listed relays keep 4 s, because a rolling restart waits for each |
+
+The wrong guess was that the moves lost the frames. With the longer drain, on a machine with a load average of 60 to 130:
+
+| Placement | Until every relay had served a viewer | Missing frames |
+| --- | --- | --- |
+| All processes on three CPUs | 3.8 to 6.1 s in seven runs, and 14.5 s in one | 0 in seven runs. 9,498 of 320,000 in that one, all in a stall before the drain |
+| Roster, listed relays and publisher on one CPU, the others on two | 5.6 to 7.5 s | 0 in six runs |
+
+CI's script still does not judge lost frames. It lost none in six runs, but any stall of its host of over a second loses some. The SDK's tests judge them on virtual time.
+
 ## What a thief tries
 
 | Attempt | Defence |
