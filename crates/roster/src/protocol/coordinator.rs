@@ -333,7 +333,15 @@ impl Coordinator {
     ) {
         let Some(mut operation) = self.operations.remove(&id) else { return };
         let is_monitor = self.signer.credential.get_unverified().role == Role::Monitor;
-        match handle_reply(&mut operation.batch) {
+        let had_first_round = operation.batch.quorum.has_first_round();
+        let transition = handle_reply(&mut operation.batch);
+        // A removal takes at least three rounds, which together may outlast the timeout on a congested path.
+        let has_ended_round = transition.is_some() || (!had_first_round && operation.batch.quorum.has_first_round());
+        if has_ended_round && !operation.is_repetition {
+            operation.progress_time = now;
+            (self.progress_time, self.has_new_progress) = (now, true);
+        }
+        match transition {
             None => {
                 operation.send_requests(id, &mut self.output);
                 self.operations.insert(id, operation);

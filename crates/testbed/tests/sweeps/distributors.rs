@@ -26,7 +26,7 @@ fn assert_broadcast_passes(cluster: &str, broadcast: &str, rest: &str) {
     });
 }
 
-/// Asserts the bounds and P1 to P4 of a `scenario` whose crowd needs longer than P5 allows.
+/// Asserts the bounds and P1 to P4 of a `scenario` whose overload makes viewers wait longer than P5 allows.
 #[track_caller]
 fn assert_overload_meets_bounds(scenario: &Scenario, seed_count: usize) {
     let sweep = Sweep::run(scenario, seed_count, |scenario| {
@@ -127,4 +127,18 @@ fn crowd_at_the_embedded_distributor_freezes_no_video() {
         event = [{ at_s = 4, action = 'join', broadcast = 'b', count = 700, duration_s = 0.5 }]\n\
         [expect]\n'viewers.by_link.server.all.frozen_percent' = { max = 0.5 }";
     assert_overload_meets_bounds(&Scenario::parse(text).unwrap(), 2);
+}
+
+/// Its three round trips outlast the administrator's timeout of 10 s, after which it once started over.
+#[test]
+fn removal_behind_a_long_queue_is_confirmed() {
+    let scenario = create_broadcast(
+        "distributor_count = 1",
+        "viewer_count = 4",
+        "link.slow = { rtt_ms = 3600 }\n\
+         event = [{ at_s = 3, action = 'set_link', target = 'roster:all', link = 'slow' },\n\
+                  { at_s = 8, action = 'remove', broadcast = 'b' }]\n\
+         [expect]\n'removal.confirm_ms.max' = { max = 15000 }",
+    );
+    assert_overload_meets_bounds(&scenario, 4);
 }
