@@ -62,7 +62,8 @@ impl PrefixSet {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Feed {
     id: FeedId,
-    watcher: u64,
+    /// `None` once the feed has overflowed. It then remains only for its claims.
+    watcher: Option<u64>,
     probe_time: Instant,
     max_backlog: u64,
     prefixes: PrefixSet,
@@ -158,9 +159,10 @@ impl Feeds {
 
     /// Reports revoked serials of `channel` that rose.
     pub fn push_revocations(&mut self, channel: &StreamId, revocations: &[Revocation]) {
-        if let Some(feeds) = self.channels.get_mut(channel) {
-            let overflowed: Vec<_> = feeds.extract_if(.., |feed| !feed.push_revocations(revocations)).collect();
-            overflowed.into_iter().for_each(|feed| self.discard_feed(feed));
+        for feed in self.channels.get_mut(channel).into_iter().flatten().filter(|feed| feed.watcher.is_some()) {
+            if !feed.push_revocations(revocations) {
+                (feed.watcher, feed.prefixes, feed.queue) = Default::default();
+            }
         }
     }
 
@@ -219,7 +221,7 @@ impl Feeds {
 
     fn take_feed(&mut self, channel: &StreamId, watcher: u64) -> Option<Feed> {
         let feeds = self.channels.get_mut(channel)?;
-        let index = feeds.iter().position(|feed| feed.watcher == watcher)?;
+        let index = feeds.iter().position(|feed| feed.watcher == Some(watcher))?;
         Some(feeds.remove(index))
     }
 
@@ -227,7 +229,7 @@ impl Feeds {
         self.created_count += 1;
         let mut feed = Feed {
             id: FeedId { boot: self.boot, number: self.created_count },
-            watcher,
+            watcher: Some(watcher),
             probe_time: Instant::ZERO,
             max_backlog: 0,
             prefixes: PrefixSet::default(),

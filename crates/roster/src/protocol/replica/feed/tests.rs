@@ -105,6 +105,20 @@ fn node_that_may_have_lost_a_feed_calls_no_claim_exclusive() {
 }
 
 #[test]
+fn feed_that_overflows_in_a_mass_removal_keeps_only_its_own_claims_shared() {
+    let (mut node, [mut first, mut second]) = (Node::new(), [1, 2].map(create_view));
+    node.claim_subscriber(&mut first);
+    let revocations = Vec::from_iter((0..2000u128).map(|index| (SubscriberId(index.to_be_bytes()), Serial(1))));
+    node.feeds.push_revocations(&CHANNEL, &revocations);
+    assert!(node.feeds.channels[&CHANNEL].iter().all(|feed| feed.queue.is_empty()));
+    assert_eq!(node.claim_subscriber(&mut second), Clearance::Shared);
+    let applicant = Applicant { subscriber: SubscriberId([3; 16]), ..node.create_applicant() };
+    second.check_applicant(&applicant);
+    (0..3).for_each(|_| drop(node.answer_probe(&mut second)));
+    assert_eq!(second.check_applicant(&applicant), Clearance::Exclusive);
+}
+
+#[test]
 fn restored_watcher_meets_the_claim_of_its_original() {
     let (mut node, mut original) = (Node::new(), create_view(1));
     node.claim_subscriber(&mut original);
