@@ -1,6 +1,7 @@
 //! The server's QUIC settings.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use blindrelay_proto::Entropy;
@@ -14,7 +15,6 @@ use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider};
 use wtransport_proto::WEBTRANSPORT_ALPN;
 
 use super::handoff::RecordingConfig;
-use super::shedding::TagSlot;
 use crate::session::IDLE_TIMEOUT;
 use crate::tls::{CertificateResolver, create_provider_config};
 
@@ -30,6 +30,20 @@ const INCOMING_BUFFER_LENGTH: u64 = 8 << 10;
 /// Streams carry only HTTP/3's settings and the one request.
 const MAX_STREAM_COUNT: u32 = 8;
 const STREAM_WINDOW_LENGTH: u32 = 16 << 10;
+
+/// Passes the tag of a new connection to the generator of its first ID. Later IDs must not be linkable to that one.
+#[derive(Debug, Default)]
+pub struct TagSlot(AtomicU32);
+
+impl TagSlot {
+    pub fn set_tag(&self, tag: Option<u16>) {
+        self.0.store(tag.map_or(0, |tag| u32::from(tag) + 1), Ordering::Relaxed);
+    }
+
+    pub fn take_tag(&self) -> Option<u16> {
+        self.0.swap(0, Ordering::Relaxed).checked_sub(1).map(|tag| tag as u16)
+    }
+}
 
 /// Issues connection IDs that start with a worker's index, by which the kernel selects that worker's socket.
 struct SteeredIdGenerator {

@@ -12,11 +12,11 @@ use rustc_hash::FxHashMap;
 
 use super::acceptor::Acceptor;
 use super::clock::to_quic_time;
-use super::config::{CONNECTION_ID_LENGTH, ServerConfig};
+use super::config::{CONNECTION_ID_LENGTH, ServerConfig, TagSlot};
 use super::established::{Closing, Established, Resources};
 use super::handoff::RecordingConfig;
 use super::handshake::{Handshake, Phase};
-use super::shedding::{MIN_SESSION_COUNT, TagClock, TagSlot};
+use super::shedding::{MIN_SESSION_COUNT, TagClock};
 use crate::admission::SessionTable;
 use crate::session::{Event, SessionId};
 

@@ -4,7 +4,6 @@
 //! the rest, which it recognizes by their length. A handshake needs every packet, so a connection's first ID has a tag
 //! that tells the kernel its age.
 
-use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use blindrelay_net::ShortPacketFilter;
@@ -24,20 +23,6 @@ const SAMPLE_INTERVAL: u32 = 16;
 /// How long one tag is issued, and how many earlier ones are exempt with it.
 const TAG_DURATION: Duration = Duration::from_secs(1);
 const PREVIOUS_TAG_COUNT: u16 = 2;
-
-/// Passes the tag of a new connection to the generator of its first ID. Later IDs must not be linkable to that one.
-#[derive(Debug, Default)]
-pub struct TagSlot(AtomicU32);
-
-impl TagSlot {
-    pub fn set_tag(&self, tag: Option<u16>) {
-        self.0.store(tag.map_or(0, |tag| u32::from(tag) + 1), Ordering::Relaxed);
-    }
-
-    pub fn take_tag(&self) -> Option<u16> {
-        self.0.swap(0, Ordering::Relaxed).checked_sub(1).map(|tag| tag as u16)
-    }
-}
 
 /// Counts the time in tags, from a random start.
 pub struct TagClock {

@@ -2,10 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use blindrelay_proto::ExchangeKey;
+use blindrelay_proto::{ExchangeKey, Instant};
 use blindrelay_session::message::{FULL_LOAD, HIGH_LOAD};
 
-use super::survey::Sample;
 use crate::RelayConfig;
 
 /// A worker above this load sends viewers to any relay below `SPARE_LOAD`.
@@ -26,6 +25,17 @@ const MOVED_LOAD_DECAY: f64 = 1.0 / 3600.0;
 
 // Viewers return to their own zone below `HIGH_LOAD`, so neither end of a move may reverse it.
 const _: () = assert!(SPARE_LOAD < HIGH_LOAD && HIGH_LOAD < CRITICAL_LOAD);
+
+/// The result of the latest handshake with one relay.
+#[derive(Clone, Copy, Debug)]
+pub struct Sample {
+    pub is_local: bool,
+    /// The load that the relay stated, or `None` if it did not answer.
+    pub load: Option<u32>,
+    /// This worker's load at that time.
+    pub own_load: u32,
+    pub time: Instant,
+}
 
 /// A worker's load in one update. The loads are in millionths.
 #[derive(Clone, Copy, Default)]
@@ -141,7 +151,6 @@ fn plan_relief(load: &WorkerLoad, samples: &BTreeMap<ExchangeKey, Sample>) -> Op
 
 #[cfg(test)]
 mod tests {
-    use blindrelay_proto::Instant;
 
     use super::*;
 

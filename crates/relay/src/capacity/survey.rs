@@ -6,7 +6,7 @@ use std::time::Duration;
 use blindrelay_proto::{Contact, Entropy, ExchangeKey, Instant, Reachable, RelayEntry};
 use blindrelay_transport::{Endpoint, Event, LinkId};
 
-use super::balance::{CRITICAL_LOAD, WorkerLoad};
+use super::balance::{CRITICAL_LOAD, Sample, WorkerLoad};
 use crate::RelayConfig;
 
 const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -17,17 +17,6 @@ const MIN_BALANCED_VIEWER_COUNT: usize = 16;
 const IDLE_PROBE_PERIOD: u64 = 4;
 /// A worker at a critical load probes this many relays of its zone, and as many others, in each update.
 const CRITICAL_PROBE_COUNT: usize = 4;
-
-/// The result of the latest handshake with one relay.
-#[derive(Clone, Copy, Debug)]
-pub struct Sample {
-    pub is_local: bool,
-    /// The load that the relay stated, or `None` if it did not answer.
-    pub load: Option<u32>,
-    /// This worker's load at that time.
-    pub own_load: u32,
-    pub time: Instant,
-}
 
 struct Probe {
     key: ExchangeKey,

@@ -7,12 +7,14 @@ use blindrelay_proto::timeouts::{MAX_ROUND_TRIP, MAX_SEND_INTERVAL};
 use blindrelay_transport::{Endpoint, Event, LinkId};
 
 use super::candidates::{Candidate, Response};
-use super::rounds::ROUND_INTERVAL;
 use super::{ActiveLink, Goal, IDLE_PING_DELAY, LinkState, RelaySelector, SelectorEvent, SelectorRole};
 use crate::link_monitor::{FailoverReason, LinkMonitor, MAX_RTT, MAX_TOLERATED_LOSS};
 use crate::message::{DRAINING_LOAD, FULL_LOAD, Greeting, HIGH_LOAD, Message, MessageEndpoint, Supply};
 use crate::train::TrainMeter;
 
+/// The least time between two rounds of a viewer. Other roles take twice as long, because each relay that is tried
+/// learns their address.
+pub(super) const ROUND_INTERVAL: Duration = Duration::from_millis(100);
 /// An attempt that is unanswered, or unused, for this long is closed.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(2500);
 /// After the first answer of a round, the others are awaited this long to compare their loads.

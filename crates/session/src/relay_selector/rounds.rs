@@ -10,13 +10,10 @@ use blindrelay_proto::timeouts::{MAX_RESUME_DURATION, MAX_SEND_INTERVAL, TRIAL_D
 use blindrelay_proto::{Contact, Instant};
 use blindrelay_transport::{Endpoint, RateLimit, RetryPolicy};
 
-use super::answers::Attempt;
+use super::answers::{Attempt, ROUND_INTERVAL};
 use super::candidates::{Entry, Response};
 use super::{ActiveLink, Goal, RelaySelector, SelectorRole};
 
-/// The least time between two rounds of a viewer. Other roles take twice as long, because each relay that is tried
-/// learns their address.
-pub(super) const ROUND_INTERVAL: Duration = Duration::from_millis(100);
 pub(super) const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(8);
 /// The time that the rounds before the first poll of another zone take. No greeting delays a round longer.
 const MAX_POLL_DELAY: Duration = ROUND_INTERVAL.saturating_mul(9);

@@ -8,7 +8,7 @@ use blindrelay_proto::timeouts::MAX_CALL_BACKLOG;
 use blindrelay_transport::{Endpoint, LinkId, MediaStatus};
 
 use super::FeedScheduler;
-use super::layers::find_offered_layer;
+use super::layers::{find_offered_layer, has_recent_data};
 use crate::stream_cache::{Cache, RETENTION};
 
 /// Video expires once its backlog takes longer than this to send, unless the link's spare rate drains that in
@@ -160,8 +160,4 @@ impl FeedScheduler {
 /// Returns whether the stream has data that is the smaller part of its media.
 pub fn has_secondary_data(now: Instant, cache: &Cache) -> bool {
     has_recent_data(now, cache) && !cache.has_adaptive_source
-}
-
-pub(super) fn has_recent_data(now: Instant, cache: &Cache) -> bool {
-    cache.last_data_arrival.is_some_and(|time| now < time + RETENTION)
 }

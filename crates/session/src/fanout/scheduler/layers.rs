@@ -4,10 +4,9 @@ use blindrelay_proto::Instant;
 use blindrelay_proto::bundle::LayerSet;
 use blindrelay_transport::MediaDemand;
 
-use super::expiry::has_recent_data;
 use super::{FeedScheduler, TOP_LAYER};
 use crate::message::Start;
-use crate::stream_cache::{Cache, LayerRates};
+use crate::stream_cache::{Cache, LayerRates, RETENTION};
 
 impl FeedScheduler {
     pub fn omits_video(&self) -> bool {
@@ -103,4 +102,8 @@ impl FeedScheduler {
 /// Returns the highest layer up to `max_layer` that `rates` offers, or 0.
 pub(super) fn find_offered_layer(rates: &LayerRates, max_layer: u8) -> u8 {
     (1..=max_layer).rfind(|layer| rates[usize::from(*layer)] > 0.0).unwrap_or(0)
+}
+
+pub(super) fn has_recent_data(now: Instant, cache: &Cache) -> bool {
+    cache.last_data_arrival.is_some_and(|time| now < time + RETENTION)
 }
