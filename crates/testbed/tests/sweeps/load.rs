@@ -284,7 +284,7 @@ fn busy_relay_sheds_nobody_after_a_pause() {
 #[should_panic(expected = "P5 is missed in part")]
 fn busy_relay_resumes_video_within_3_s_of_a_pause() {
     let event = "event = [{ at_s = 11.3, action = 'pause', target = 'relay:all', duration_s = 2 }]";
-    for seed in 1..=40 {
+    for seed in 1..=200 {
         let mut report = simulate_slow_relay(seed, 22, "ramp_s = 6, viewer_count = 260", event);
         assert_eq!(report.take_partial_miss(), None, "P5 is missed in part");
     }
