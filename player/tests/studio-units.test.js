@@ -142,3 +142,10 @@ test("renditions leave together, answer a keyframe request, and survive an encod
   video.setBitrate(300_000);
   assert.deepEqual(sent, ["stop 2", "stop 3"]);
 });
+
+test("heavy loss limits the budget until it has clearly ended", () => {
+  const budget = new BitrateBudget(0);
+  budget.recordEstimate(0, 3e6);
+  const bitrates = [0.07, 0.15, 0.07, 0.02].map((loss, index) => budget.updateBitrate(1000 * (index + 1), false, loss));
+  assert.deepEqual(bitrates, [3e6, 1.4e6, 1.4e6, 3e6]);
+});

@@ -31,6 +31,10 @@ const RATE_RESOLUTION: f64 = 1.02;
 /// A stall or a move lowers the rate for less than this. So if a path has been wide for this long, the rates of its
 /// next fall are forgotten after this long, and only a lasting bottleneck slows the growth.
 const TRANSIENT_DURATION: Duration = Duration::from_secs(5);
+/// A new link follows its first short trains, which jitter spreads. So unless it meets a limit, a rate of at least
+/// `MIN_START_RATE` in this first period refutes the lower ones before it.
+const START_DURATION: Duration = Duration::from_secs(2);
+const MIN_START_RATE: f64 = MIN_ASSUMED_RATE * 0.75;
 /// Only traffic above a path's rate reveals it. So that an encoder can grow, each estimate after the first may exceed the
 /// highest measured throughput by this factor, as in TCP's slow start.
 const MAX_PROBE_RATIO: f64 = 2.0;
@@ -52,6 +56,8 @@ pub struct EncoderRate {
     /// Since when the payload rate has been at least `MIN_ASSUMED_RATE`.
     wide_since: Option<Instant>,
     reset_time: Option<Instant>,
+    /// The end of `START_DURATION`, or when the path was first measured.
+    start_end: Option<Instant>,
 }
 
 impl EncoderRate {
@@ -89,6 +95,10 @@ impl EncoderRate {
         if self.reset_time.take_if(|time| now >= *time).is_some() {
             self.clear_history();
             self.bottleneck_time = None;
+        }
+        if now < *self.start_end.get_or_insert(now + START_DURATION) {
+            self.min_rates.retain(|(_, rate)| *rate >= MIN_START_RATE || path_rate < MIN_START_RATE);
+            self.start_end = if is_measured { Some(now) } else { self.start_end };
         }
         let rate = self.estimate_rate(now, path_rate, is_measured, max_rate);
         if rate >= MIN_ASSUMED_RATE {
@@ -146,4 +156,18 @@ fn only_a_lasting_fall_of_a_wide_path_slows_the_growth() {
     };
     assert_eq!(get_final_rate(1500), 1e6 * FILL_RATIO);
     assert!(get_final_rate(8000) < 40_000.0);
+}
+
+#[test]
+fn slow_first_train_slows_the_growth_only_if_it_met_a_limit() {
+    let get_final_rate = |is_measured| {
+        let mut encoder_rate = EncoderRate::default();
+        let mut follow_rate = |time_ms: u64, path_rate, is_measured| {
+            encoder_rate.follow_path_rate(Instant::from_micros(time_ms * 1000), path_rate, is_measured, f64::INFINITY)
+        };
+        follow_rate(0, 40_000.0, is_measured);
+        (500..5000).step_by(100).fold(0.0, |_, time_ms| follow_rate(time_ms, 400_000.0, false))
+    };
+    assert_eq!(get_final_rate(false), 400_000.0 * MAX_UTILIZATION);
+    assert!(get_final_rate(true) < 40_000.0);
 }

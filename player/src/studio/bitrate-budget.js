@@ -8,12 +8,19 @@ const INITIAL_BITRATE = 1_000_000;
 const MIN_LIMITING_SHARE = 0.7;
 /** The first estimate is the throughput itself, and the next follows within this time. */
 const WARM_UP_MS = 3000;
+/**
+ * From this loss on, repair doubles the rate and the browser throttles each session. The link's estimate knows neither,
+ * so the encoders stay at two renditions. The limit ends at half of that loss.
+ */
+const MIN_THROTTLED_LOSS = 0.1;
+const MAX_THROTTLED_BITRATE = 1_400_000;
 
 export class BitrateBudget {
   /** Of all tracks together. */
   bitrate = INITIAL_BITRATE;
   #estimate = NaN;
   #firstEstimateTime = NaN;
+  #isThrottled = false;
   /** The encoders' output since `#periodStart`. */
   #byteCount = 0;
   #periodStart;
@@ -41,8 +48,9 @@ export class BitrateBudget {
    * Ends a period of about a second, and returns the new bitrate.
    * @param {number} now
    * @param {boolean} isBacklogged Whether the link is behind.
+   * @param {number} [loss] The share of packets that the uplink loses.
    */
-  updateBitrate(now, isBacklogged) {
+  updateBitrate(now, isBacklogged, loss = 0) {
     const outputBitrate = (8000 * this.#byteCount) / (now - this.#periodStart);
     [this.#byteCount, this.#periodStart] = [0, now];
     const isFilled =
@@ -50,6 +58,7 @@ export class BitrateBudget {
     if (this.#estimate > this.bitrate || (this.#estimate < this.bitrate && (isFilled || isBacklogged))) {
       this.bitrate = this.#estimate;
     }
-    return this.bitrate;
+    this.#isThrottled = loss >= MIN_THROTTLED_LOSS / (this.#isThrottled ? 2 : 1);
+    return Math.min(this.bitrate, this.#isThrottled ? MAX_THROTTLED_BITRATE : Infinity);
   }
 }

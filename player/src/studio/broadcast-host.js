@@ -129,7 +129,7 @@ export class BroadcastHost {
       /** @type {StatusReport} */
       const report = publisher.getStatus();
       const isBacklogged = (report.uplink?.backlogMs ?? 0) > MAX_BACKLOG_MS;
-      this.#program?.uplink.setBitrate(this.#program.budget.updateBitrate(now, isBacklogged));
+      this.#program?.uplink.setBitrate(this.#program.budget.updateBitrate(now, isBacklogged, report.uplink?.loss));
       postEvents([
         { ...report, type: "status", carrier: this.#carrier, renditions: this.#video?.listRenditions() ?? [] },
       ]);
