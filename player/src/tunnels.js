@@ -16,7 +16,9 @@ const MAX_OUTGOING_AGE_MS = 100;
 const MAX_SESSION_COUNT = 8;
 /** A session of Firefox carries under a third of Chromium's. */
 const MAX_FIREFOX_SESSION_COUNT = 24;
-/** That count applies from this many bytes in a period on, 320 kbit/s, which audio alone does not reach. */
+/** While the page has video, a tunnel that sends this many bytes in a period may be about to carry its first keyframe. */
+const MIN_CALL_LENGTH = 1500;
+/** Firefox's count applies from this many bytes in a period on, 320 kbit/s, which audio alone does not reach. */
 const MIN_VIDEO_LENGTH = 20_000;
 /** A tunnel gets its further sessions once it sends this many bytes in each of two periods, 96 kbit/s, which no viewer does. */
 const MIN_STRIPED_LENGTH = 6000;
@@ -27,6 +29,8 @@ const MAX_KEEPALIVE_LENGTH = 100;
 const STRIPING_TIMEOUT_MS = 20_000;
 
 export const connector = new Connector(probeSite);
+/** What a call's page is going to send. */
+export const uplinkPlan = { hasVideo: false };
 
 /**
  * @typedef {{ send(message: Bytes): void, close(): void }} Tunnel
@@ -101,17 +105,22 @@ function openStripedTunnel(url, certificateHashes, listener, isUplink) {
       if (now >= periodEnd) {
         // A handshake fills at most one period.
         busyPeriodCount = periodLength >= MIN_STRIPED_LENGTH ? busyPeriodCount + 1 : 0;
-        if (busyPeriodCount >= 2) {
+        if (busyPeriodCount >= 2 || (uplinkPlan.hasVideo && periodLength >= MIN_CALL_LENGTH)) {
           lastBusyTime = now;
           const isFirefoxVideo =
-            periodLength >= MIN_VIDEO_LENGTH && globalThis.navigator?.userAgent.includes("Firefox/");
+            (uplinkPlan.hasVideo || periodLength >= MIN_VIDEO_LENGTH) &&
+            globalThis.navigator?.userAgent.includes("Firefox/");
           addSessions(isFirefoxVideo ? MAX_FIREFOX_SESSION_COUNT : MAX_SESSION_COUNT);
         } else if (!isUplink && now >= lastBusyTime + STRIPING_TIMEOUT_MS) {
           closeExtraSessions();
         }
         [periodLength, periodEnd] = [0, now + STRIPING_PERIOD_MS];
       }
-      if (busyPeriodCount === 0 && periodLength < MIN_STRIPED_LENGTH && message.length > MAX_KEEPALIVE_LENGTH) {
+      if (
+        busyPeriodCount === 0 &&
+        periodLength < (uplinkPlan.hasVideo ? MIN_CALL_LENGTH : MIN_STRIPED_LENGTH) &&
+        message.length > MAX_KEEPALIVE_LENGTH
+      ) {
         return main.send(message);
       }
       // Sessions take turns, except that one which the browser holds back is passed over.

@@ -22,6 +22,8 @@ pub enum VideoCodec {
     H264 = 0x1b,
     /// H.265 in Annex B format. A keyframe has its parameter sets.
     H265 = 0x24,
+    /// VP8, which only the pages of a call send each other. A transport stream has no type for it.
+    Vp8 = 0xf8,
 }
 
 impl VideoCodec {

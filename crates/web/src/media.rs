@@ -83,6 +83,7 @@ pub fn read_video_codec(codec: VideoCodec, keyframe: &[u8]) -> Result<String, &'
     match codec {
         VideoCodec::H264 => units.find_map(read_h264_codec).ok_or("H.264 without parameter sets"),
         VideoCodec::H265 => units.find_map(read_h265_codec).ok_or("H.265 without parameter sets"),
+        VideoCodec::Vp8 => Ok("vp8".to_owned()),
         _ => Err("MPEG-1, MPEG-2 or MPEG-4 part 2"),
     }
 }

@@ -5,11 +5,13 @@ use blindrelay_mpegts::{AudioCodec, CodecParameters, Picture, Program, VideoCode
 use blindrelay_proto::Track;
 use blindrelay_proto::bundle::MAX_LAYER_COUNT;
 
-/// Packs mono Opus, and H.264 in Annex B format without B-frames.
+/// Packs mono Opus, and H.264 in Annex B format without B-frames or VP8.
 #[derive(Default)]
 pub struct FramePacker {
     /// Whether the stream has video, which every frame states.
     pub has_video: bool,
+    /// Whether the video is VP8.
+    pub is_vp8: bool,
     /// By rendition.
     picture_indexes: [u16; MAX_LAYER_COUNT],
 }
@@ -41,7 +43,8 @@ impl FramePacker {
     }
 
     fn pack_frame(&self, frame: Frame, timestamp_us: f64, picture: Option<Picture>) -> OutgoingFrame {
-        let video = (self.has_video || picture.is_some()).then_some(VideoCodec::H264);
+        let codec = if self.is_vp8 { VideoCodec::Vp8 } else { VideoCodec::H264 };
+        let video = (self.has_video || picture.is_some()).then_some(codec);
         let program = Program { video, audio: Some(AudioCodec::Opus), opus_channel_code: 1 };
         let mut frame = OutgoingFrame::from(frame);
         frame.description = FrameDescription {

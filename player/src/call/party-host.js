@@ -9,6 +9,7 @@ import { LiveAudioDecoder } from "../media/audio-decoder.js";
 import { Uplink } from "../media/uplink.js";
 import { CALL_PROFILE, PictureEncoder } from "../media/video-encoder.js";
 import { postEvents } from "../rpc.js";
+import { uplinkPlan } from "../tunnels.js";
 import { FileTransfers } from "./file-transfers.js";
 import { followManifest } from "./manifest-refresh.js";
 
@@ -53,6 +54,7 @@ export class PartyHost {
     },
     setVideo: (/** @type {Content | undefined} */ content) => {
       this.#videoContent = content;
+      uplinkPlan.hasVideo = content !== undefined;
       this.#party?.setHasVideo(content !== undefined);
       this.#uplink?.setVideo(content);
     },
@@ -87,6 +89,7 @@ export class PartyHost {
   /** @param {CallParty} party It replaces one whose call has ended. */
   setParty(party) {
     this.#party = party;
+    VideoDecoder.isConfigSupported({ codec: "vp8" }).then(({ supported }) => supported && this.#party?.acceptVp8());
     this.#files = new FileTransfers(party, () => this.#driver.scheduleTurn(0));
     this.#driver.setClient(party);
   }
@@ -189,8 +192,8 @@ export class PartyHost {
         party.sendAudio(timestampUs, packet);
         this.#driver.runTurn();
       },
-      createVideoEncoder: (content) =>
-        new PictureEncoder(
+      createVideoEncoder: (content) => {
+        const encoder = new PictureEncoder(
           content,
           this.videoProfile,
           (...picture) => {
@@ -200,7 +203,10 @@ export class PartyHost {
             this.#driver.runTurn();
           },
           () => postEvents([{ type: "videoFailure" }]),
-        ),
+        );
+        encoder.requestVp8 = () => party.requestVp8();
+        return encoder;
+      },
       isBacklogged: () => party.getBacklogMs() > MAX_BACKLOG_MS,
       requestPicture: () => postEvents([{ type: "pictureRequest" }]),
     });

@@ -13,6 +13,13 @@ const MIN_KEYFRAME_INTERVAL_MS = 500;
 /** Some encoders restart with each configuration, so a higher bitrate applies only from this factor on. */
 const MIN_INCREASE_RATIO = 1.2;
 const MAX_QUEUED_COUNT = 2;
+/** An encoder that has taken this many pictures without an output looks ahead, as Firefox's on Linux does by 40. */
+const MIN_LOOKAHEAD_COUNT = 8;
+/**
+ * Firefox starts each VP8 configuration with a keyframe, so the bitrate has few steps. Under loss its sessions carry
+ * little more than the last.
+ */
+const VP8_BITRATES = [MIN_BITRATE, 100_000, 200_000, 500_000];
 const MAX_HALVING_COUNT = 4;
 
 /** @typedef {"camera" | "screen"} Content */
@@ -99,6 +106,18 @@ function createVideoConfig(content, { ladders, maxKeyframeDurationS }, bitrate, 
 export class PictureEncoder {
   /** @type {VideoEncoderConfig | undefined} */
   config;
+  /** Returns whether the receiver takes VP8. It is called only if the H.264 encoder looks ahead. */
+  requestVp8 = () => false;
+  /** The pictures since the last output. */
+  #pendingCount = 0;
+  #hasLookahead = false;
+  /**
+   * Firefox's VP8 encoder spends the bits of skipped pictures on the next one, which makes further ones skip. So it gets
+   * timestamps without gaps, and this maps them to the true ones.
+   * @type {Map<number, number>}
+   */
+  #trueTimestamps = new Map();
+  #gaplessTimestampUs = 0;
   #bitrate = MIN_BITRATE;
   #lastKeyframeMs = -Infinity;
   #isKeyframeRequested = false;
@@ -112,7 +131,7 @@ export class PictureEncoder {
   /**
    * @param {Content} content
    * @param {Profile} profile
-   * @param {(timestampUs: number, isKeyframe: boolean, picture: Uint8Array) => void} handlePicture
+   * @param {(timestampUs: number, isKeyframe: boolean, picture: Uint8Array, isVp8: boolean) => void} handlePicture
    * @param {() => void} handleFailure
    */
   constructor(content, profile, handlePicture, handleFailure) {
@@ -120,6 +139,7 @@ export class PictureEncoder {
     this.#profile = profile;
     this.#encoder = new VideoEncoder({
       output: (chunk) => {
+        this.#pendingCount = 0;
         this.#drainTime = Math.max(this.#drainTime, performance.now()) + (8000 * chunk.byteLength) / this.#bitrate;
         // A small picture does not fill the bitrate, which then grows slowly. So only a great excess counts.
         if (
@@ -131,7 +151,10 @@ export class PictureEncoder {
           const bitsPerPixel = (8 * chunk.byteLength) / (this.config.width * this.config.height);
           this.#keyframeBitsPerPixel = Math.max(this.#keyframeBitsPerPixel, bitsPerPixel);
         }
-        handlePicture(chunk.timestamp, chunk.type === "key", copyChunk(chunk));
+        const timestampUs = this.#trueTimestamps.get(chunk.timestamp) ?? chunk.timestamp;
+        // An encoder keeps the order, so it has dropped the earlier pictures.
+        this.#trueTimestamps.forEach((_, key, map) => key <= chunk.timestamp && map.delete(key));
+        handlePicture(timestampUs, chunk.type === "key", copyChunk(chunk), this.config?.codec === "vp8");
       },
       error: handleFailure,
     });
@@ -168,14 +191,23 @@ export class PictureEncoder {
     if (this.#encoder.state === "closed") {
       return;
     }
+    this.#hasLookahead ||= this.#pendingCount++ - this.#encoder.encodeQueueSize >= MIN_LOOKAHEAD_COUNT;
+    const isVp8 = this.#hasLookahead && this.requestVp8();
     const config = createVideoConfig(
       this.#content,
       this.#profile,
-      this.#bitrate,
+      isVp8 ? Number(VP8_BITRATES.findLast((bitrate) => bitrate <= this.#bitrate)) : this.#bitrate,
       frame.displayWidth,
       frame.displayHeight,
       this.#keyframeBitsPerPixel,
     );
+    config.codec = isVp8 ? "vp8" : CODEC;
+    if (this.config && config.codec !== this.config.codec) {
+      // This discards the pictures that the previous encoder holds.
+      this.#encoder.reset();
+      this.config = undefined;
+      this.#trueTimestamps.clear();
+    }
     const isResized = config.width !== this.config?.width || config.height !== this.config.height;
     if (JSON.stringify(config) !== JSON.stringify(this.config)) {
       this.#encoder.configure((this.config = config));
@@ -185,7 +217,12 @@ export class PictureEncoder {
     if (keyFrame) {
       [this.#lastKeyframeMs, this.#isKeyframeRequested] = [performance.now(), false];
     }
-    const stamped = createOrientedFrame(frame, { timestamp: timestampUs, duration: this.pictureIntervalMs * 1000 });
+    if (isVp8) {
+      this.#gaplessTimestampUs += Math.round(this.pictureIntervalMs * 1000);
+      this.#trueTimestamps.set(this.#gaplessTimestampUs, timestampUs);
+    }
+    const timestamp = isVp8 ? this.#gaplessTimestampUs : timestampUs;
+    const stamped = createOrientedFrame(frame, { timestamp, duration: this.pictureIntervalMs * 1000 });
     this.#encoder.encode(stamped, { keyFrame });
     stamped.close();
   }

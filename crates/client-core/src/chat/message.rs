@@ -40,6 +40,8 @@ pub enum Body {
     Confirmation,
     Cancellation,
     Air(AirMessage),
+    Vp8Request,
+    Vp8Permission,
 }
 
 impl Body {

@@ -134,6 +134,10 @@ pub struct Chat {
     outbox: VecDeque<Message>,
     events: VecDeque<ChatEvent>,
     air_message: Option<AirMessage>,
+    /// Whether this party decodes VP8, and so permits it on request.
+    pub accepts_vp8: bool,
+    /// `None` until this party has asked in the current call.
+    is_vp8_permitted: Option<bool>,
 }
 
 impl Chat {
@@ -159,6 +163,14 @@ impl Chat {
     /// Returns the other party's newest [`AirMessage`], once.
     pub fn take_air_message(&mut self) -> Option<AirMessage> {
         self.air_message.take()
+    }
+
+    /// Returns whether the other party has permitted video in VP8, and asks it once in each call. A command never answers.
+    pub fn request_vp8(&mut self) -> bool {
+        if self.is_vp8_permitted.is_none() {
+            self.queue_reply(ItemId(0), Body::Vp8Request);
+        }
+        *self.is_vp8_permitted.get_or_insert(false)
     }
 
     /// Offers a file of `length` bytes, which [`get_file_request`](Self::get_file_request) asks for once it is accepted.
@@ -253,6 +265,8 @@ impl Chat {
             Body::Confirmation if self.find_file(id, false, Phase::Ended).is_some() => self.complete_file(id),
             Body::Cancellation => self.fail_file(id, ChatFailure::PeerCancelled),
             Body::Air(message) => self.air_message = Some(message),
+            Body::Vp8Request if self.accepts_vp8 => self.queue_reply(id, Body::Vp8Permission),
+            Body::Vp8Permission => self.is_vp8_permitted = Some(true),
             _ => {}
         }
     }
@@ -260,7 +274,7 @@ impl Chat {
     /// Fails everything that is pending. Call it at the end of each call, so that nothing reaches the next caller.
     pub fn end_call(&mut self) {
         self.outbox.clear();
-        self.air_message = None;
+        (self.air_message, self.is_vp8_permitted) = (None, None);
         let ids =
             std::mem::take(&mut self.unconfirmed_texts).into_iter().chain(std::mem::take(&mut self.files).into_keys());
         self.events.extend(ids.map(|id| ChatEvent::Failed { id, failure: ChatFailure::CallEnded }));

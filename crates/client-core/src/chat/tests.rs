@@ -116,3 +116,16 @@ fn file_name_is_one_visible_component() {
         assert_eq!(sanitize_file_name(name), expected);
     }
 }
+
+#[test]
+fn vp8_needs_the_permission_of_the_current_call() {
+    for accepts_vp8 in [false, true] {
+        let (mut sender, mut receiver) = (Chat::default(), Chat { accepts_vp8, ..Chat::default() });
+        assert!(!sender.request_vp8());
+        deliver_frames(&mut sender, &mut receiver);
+        deliver_frames(&mut receiver, &mut sender);
+        assert_eq!((sender.request_vp8(), sender.peek_frame().is_some()), (accepts_vp8, false));
+        sender.end_call();
+        assert!(!sender.request_vp8());
+    }
+}

@@ -51,7 +51,7 @@ impl Layout {
             }
             _ => AudioCodec::from_repr(stream_type),
         };
-        match (VideoCodec::from_repr(stream_type), audio_codec) {
+        match (VideoCodec::from_repr(stream_type).filter(|codec| *codec != VideoCodec::Vp8), audio_codec) {
             (Some(codec), _) if self.video_streams.len() < MAX_RENDITION_COUNT => self.video_streams.push((pid, codec)),
             (_, Some(codec)) if self.audio_stream.is_none() => {
                 self.audio_stream = Some((pid, codec));

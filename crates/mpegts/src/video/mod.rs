@@ -54,7 +54,8 @@ pub fn classify_start_code(codec: VideoCodec, header: &[u8]) -> Option<Role> {
             0xb3 | 0xb8 => Role::Delimiter,
             _ => Role::Suffix,
         },
-        VideoCodec::Mpeg4 => match first {
+        // The demultiplexer accepts no such stream.
+        VideoCodec::Mpeg4 | VideoCodec::Vp8 => match first {
             0xb6 => Role::FirstSlice,
             0x00..=0x2f | 0xb0 | 0xb3 | 0xb5 => Role::Delimiter,
             _ => Role::Suffix,

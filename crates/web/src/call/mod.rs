@@ -68,9 +68,22 @@ impl CallParty {
         self.node.session_mut().set_max_audio_length(length);
     }
 
-    /// Sends an H.264 picture, and returns whether the call has taken it.
+    /// Lets the other party send VP8 on request.
+    #[wasm_bindgen(js_name = acceptVp8)]
+    pub fn accept_vp8(&mut self) {
+        self.chat.accepts_vp8 = true;
+    }
+
+    /// Returns whether the other party has permitted VP8, and asks it if this call has not.
+    #[wasm_bindgen(js_name = requestVp8)]
+    pub fn request_vp8(&mut self) -> bool {
+        self.chat.request_vp8()
+    }
+
+    /// Sends an H.264 or VP8 picture, and returns whether the call has taken it.
     #[wasm_bindgen(js_name = sendPicture)]
-    pub fn send_picture(&mut self, timestamp_us: f64, is_keyframe: bool, picture: Vec<u8>) -> bool {
+    pub fn send_picture(&mut self, timestamp_us: f64, is_keyframe: bool, picture: Vec<u8>, is_vp8: bool) -> bool {
+        self.packer.is_vp8 = is_vp8;
         self.node
             .send_frame(self.driver.get_now(), self.packer.pack_picture(timestamp_us, is_keyframe, picture))
             .is_ok()
@@ -200,6 +213,7 @@ impl CallParty {
 
     fn end_call(&mut self) {
         self.chat.end_call();
+        self.packer.is_vp8 = false;
         self.converter = MediaConverter::default();
     }
 
