@@ -30,8 +30,6 @@ const MIN_REPEAT_LOSS: f64 = 0.02;
 const MAX_REPEAT_QUEUE_DELAY: Duration = Duration::from_millis(100);
 /// On an overloaded path the peer holds its acknowledgements back, and the round trip is growing.
 const OVERLOAD_PROBE_DELAY: Duration = Duration::from_millis(250);
-/// The most that a narrow call's unacknowledged bytes add to the time before a probe.
-const MAX_TRANSMISSION_DELAY: Duration = Duration::from_millis(400);
 /// Exceeds the bundle interval of a call, so that a continuous stream causes no probe.
 const TAIL_PROBE_DELAY: Duration = Duration::from_millis(200);
 
@@ -168,14 +166,6 @@ impl Link {
         }
         let rtt = self.controller.rtt() + if self.is_overloaded() { OVERLOAD_PROBE_DELAY } else { Duration::ZERO };
         let rtt = rtt + self.get_added_acknowledgement_delay();
-        // On a narrow path, the acknowledgement also waits for the transmission of two copies.
-        let rtt = match self.is_narrow_call() {
-            true => {
-                let length = 2.0 * self.senders[flow as usize].get_unacknowledged_length() as f64;
-                rtt + Duration::from_secs_f64(length / pacing_rate).min(MAX_TRANSMISSION_DELAY)
-            }
-            false => rtt,
-        };
         self.senders[flow as usize].get_probe_time(rtt, self.may_repeat(flow), pacing_rate)
     }
 
