@@ -16,15 +16,24 @@ const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 
 struct Queue {
     has_thread: bool,
-    lines: VecDeque<Vec<u8>>,
+    /// Each with whether it is from [`write_payload_line`].
+    lines: VecDeque<(Vec<u8>, bool)>,
     dropped_count: u64,
+    /// The payload lines that are queued, being written or dropped.
+    unwritten_payload_count: usize,
     /// The next text of the status line. An empty one erases it.
     status: Option<String>,
     is_writing: bool,
 }
 
-static QUEUE: Mutex<Queue> =
-    Mutex::new(Queue { has_thread: false, lines: VecDeque::new(), dropped_count: 0, status: None, is_writing: false });
+static QUEUE: Mutex<Queue> = Mutex::new(Queue {
+    has_thread: false,
+    lines: VecDeque::new(),
+    dropped_count: 0,
+    unwritten_payload_count: 0,
+    status: None,
+    is_writing: false,
+});
 static QUEUE_CHANGED: Condvar = Condvar::new();
 
 impl Queue {
@@ -49,6 +58,23 @@ pub fn start_thread(format_drop_notice: impl Fn(u64) -> Vec<u8> + Send + 'static
 
 /// Writes `line`, which includes its line break.
 pub fn write_line(line: Vec<u8>) {
+    queue_line(line, false);
+}
+
+/// Writes a `line` that is received data, whose loss [`count_lost_payload_lines`] reports.
+pub fn write_payload_line(line: Vec<u8>) {
+    queue_line(line, true);
+}
+
+/// Returns how many payload lines were dropped, or are still unwritten after a [`flush`].
+pub fn count_lost_payload_lines() -> usize {
+    if lock_queue().unwritten_payload_count > 0 {
+        flush();
+    }
+    lock_queue().unwritten_payload_count
+}
+
+fn queue_line(line: Vec<u8>, is_payload: bool) {
     let mut queue = lock_queue();
     if !queue.has_thread {
         drop(queue);
@@ -58,7 +84,8 @@ pub fn write_line(line: Vec<u8>) {
         queue.lines.pop_front();
         queue.dropped_count += 1;
     }
-    queue.lines.push_back(line);
+    queue.lines.push_back((line, is_payload));
+    queue.unwritten_payload_count += usize::from(is_payload);
     drop(queue);
     QUEUE_CHANGED.notify_all();
 }
@@ -88,7 +115,7 @@ fn run_writer(format_drop_notice: impl Fn(u64) -> Vec<u8>) {
         let status = queue.status.take();
         let line = match std::mem::take(&mut queue.dropped_count) {
             0 => queue.lines.pop_front(),
-            line_count => Some(format_drop_notice(line_count)),
+            line_count => Some((format_drop_notice(line_count), false)),
         };
         queue.is_writing = true;
         drop(queue);
@@ -98,8 +125,9 @@ fn run_writer(format_drop_notice: impl Fn(u64) -> Vec<u8>) {
             Some(text) => spinner.set_message(text),
             None => {}
         }
-        if let Some(line) = line {
+        if let Some((line, is_payload)) = line {
             spinner.suspend(|| write_blocking(&line));
+            lock_queue().unwritten_payload_count -= usize::from(is_payload);
         }
         lock_queue().is_writing = false;
         QUEUE_CHANGED.notify_all();

@@ -19,6 +19,7 @@ use tokio::sync::{mpsc, watch};
 use super::line_input::{check_line_input, spawn_tagged_line_reader};
 use crate::failure::failure;
 use crate::output::{Output, format_count};
+use crate::standard_error::{count_lost_payload_lines, write_payload_line};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 /// As long as a file waits for a receipt.
@@ -192,8 +193,12 @@ impl ChatSession {
         }
     }
 
-    /// Fails unless all texts and files of the flags, and all lines that were read, are confirmed.
+    /// Fails unless all texts and files of the flags, and all lines that were read, are confirmed, and all received texts are printed.
     pub fn check_delivery(&self) -> Result<()> {
+        if let count @ 1.. = count_lost_payload_lines() {
+            let texts = format_count(count, "received text");
+            return Err(failure!(Unavailable, "standard error was not read, and has lost {texts}"));
+        }
         self.failure.take().map_or(Ok(()), |message| Err(failure!(Unavailable, "{message}")))?;
         match self.failed_line_count.get() + *self.pending_line_count.borrow() {
             0 => Ok(()),
@@ -223,9 +228,9 @@ fn prepare_directory(directory: &Path) -> Result<()> {
 
 fn print_update(output: Output, update: ChatUpdate, next_progress_time: &mut Instant) {
     match update {
-        ChatUpdate::Text(text) => {
-            output.print_notice(json!({ "event": "text", "text": text }), format_args!("text: {text}"))
-        }
+        ChatUpdate::Text(text) => write_payload_line(
+            output.format_notice(json!({ "event": "text", "text": text }), format_args!("text: {text}")),
+        ),
         ChatUpdate::Progress { name, is_incoming, position, length } if Instant::now() >= *next_progress_time => {
             *next_progress_time = Instant::now() + PROGRESS_INTERVAL;
             output.print_notice(

@@ -197,6 +197,20 @@ fn listener_sends_a_regular_file_whole_to_its_first_caller() {
 }
 
 #[test]
+fn regular_file_that_changes_while_it_is_sent_is_a_failure() {
+    let cluster = Cluster::start(1, 1);
+    cluster.run_command("invite create source --output source.invite");
+    cluster.write_file("frames", encode_frame(DATA_KIND, 0).repeat(100_000));
+    let script = "exec \"$0\" --json call dial source.invite --input - < frames";
+    let mut caller = Process::spawn(cluster.create_command("sh", "-c").args([script, BINARY]));
+    caller.wait_for_state("absent");
+    cluster.write_file("frames", "");
+    let _listener = cluster.spawn_process("call listen");
+    caller.assert_exit(3);
+    caller.wait_for_stderr("has changed while it was sent");
+}
+
+#[test]
 fn signal_before_the_end_of_a_file_is_a_failure_of_every_sender() {
     const FLAGS: &str = "--input - --input-mode file";
     for stopped_index in 0..2 {

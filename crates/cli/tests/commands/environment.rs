@@ -23,9 +23,15 @@ impl RawProcess {
 
     #[track_caller]
     fn terminate(&mut self) {
+        assert_eq!(self.stop_process(), Some(0));
+    }
+
+    /// Sends SIGTERM, and returns the exit code.
+    #[track_caller]
+    fn stop_process(&mut self) -> Option<i32> {
         send_signal(&mut self.0, Signal::Terminate).unwrap();
         wait_until(|| self.0.try_wait().unwrap().is_some(), || "SIGTERM had no effect".to_owned());
-        assert_eq!(self.0.wait().unwrap().code(), Some(0));
+        self.0.wait().unwrap().code()
     }
 }
 
@@ -58,6 +64,16 @@ fn unread_standard_error_stops_neither_a_broadcast_nor_a_relay() {
     assert_eq!(cluster.relays[0].fetch_path("/health"), (200, "serving\n".to_owned()));
     publisher.terminate();
     relay.terminate();
+}
+
+#[test]
+fn text_that_an_unread_standard_error_has_lost_fails_its_receiver() {
+    let cluster = Cluster::start(1, 1);
+    cluster.run_command("invite create source --output source.invite");
+    let (_log, stderr, _) = create_full_stream(true);
+    let mut listener = RawProcess::spawn(cluster.create_command(BINARY, "call listen --json").stderr(stderr));
+    cluster.spawn_process("call dial source.invite --send-text Hello").assert_exit(0);
+    assert_eq!(listener.stop_process(), Some(3));
 }
 
 #[test]

@@ -157,8 +157,7 @@ impl InputFile {
     fn read_range(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; (range.end - range.start) as usize];
         let result = self.file.read_exact_at(&mut bytes, range.start);
-        let get_version = |metadata: &Metadata| (metadata.len(), metadata.modified().ok());
-        if get_version(&self.file.metadata()?) != get_version(&self.metadata) {
+        if has_file_changed(&self.metadata, &self.file.metadata()?) {
             return Err(io::Error::other("it has changed during the transfer"));
         }
         result.map(|()| bytes)
@@ -301,6 +300,11 @@ impl Worker {
             (None, None) => (self.handle_update)(ChatUpdate::FileSaved { path: output_path }),
         }
     }
+}
+
+/// Returns whether a file was written between two readings of its metadata.
+pub fn has_file_changed(earlier: &Metadata, later: &Metadata) -> bool {
+    earlier.len() != later.len() || earlier.modified().ok() != later.modified().ok()
 }
 
 /// Returns the length of the file at `path`, or why [`CallChat::send_file`] would refuse it.

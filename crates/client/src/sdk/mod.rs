@@ -17,7 +17,7 @@ use std::net::SocketAddr;
 use blindrelay_e2ee::SealError;
 use blindrelay_net::LinkProfile;
 pub use call::{Call, CallHandle, CallOptions};
-pub use chat::{CallChat, ChatUpdate, DeliveryError, check_file};
+pub use chat::{CallChat, ChatUpdate, DeliveryError, check_file, has_file_changed};
 pub use publisher::Publisher;
 pub use viewer::Viewer;
 

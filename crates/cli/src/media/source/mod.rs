@@ -8,13 +8,14 @@ mod process_group;
 mod synthetic;
 mod udp;
 
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::os::fd::{AsFd, OwnedFd};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
+use blindrelay_client::sdk::has_file_changed;
 use blindrelay_client::{OutgoingFrame, Track};
 use tokio::time::Sleep;
 
@@ -28,6 +29,7 @@ use self::synthetic::SyntheticSource;
 use self::udp::UdpInput;
 use super::endpoint::MediaFormat;
 use super::totals::Totals;
+use crate::failure::failure;
 use crate::output::Output;
 
 /// After this long without input, a picture no longer waits for the start of the next.
@@ -69,19 +71,25 @@ pub struct Source {
     /// Runs while `producer` is pending.
     pause_timer: Option<Pin<Box<Sleep>>>,
     has_ended: bool,
+    /// That of standard input at the start, if it is a regular file.
+    file_metadata: Option<Metadata>,
 }
 
 fn duplicate_standard_input() -> std::io::Result<OwnedFd> {
     std::io::stdin().as_fd().try_clone_to_owned()
 }
 
+fn get_standard_input_metadata() -> std::io::Result<Metadata> {
+    File::from(duplicate_standard_input()?).metadata()
+}
+
 impl Source {
     /// Opens the input. A command does not run before [`start`](Self::start).
     pub fn open(options: &SourceOptions, role: SenderRole, output: Output) -> Result<Self> {
         let kind = options.select_kind()?;
-        let is_regular_file =
-            kind == InputKind::Standard && File::from(duplicate_standard_input()?).metadata()?.is_file();
-        let mode = options.select_mode(&kind, role, is_regular_file)?;
+        let file_metadata =
+            (kind == InputKind::Standard).then(get_standard_input_metadata).transpose()?.filter(Metadata::is_file);
+        let mode = options.select_mode(&kind, role, file_metadata.is_some())?;
         let is_live = mode == InputMode::Live;
         let chunk_count = if is_live && role.is_call_party() { LIVE_CHUNK_COUNT } else { BLOCKING_CHUNK_COUNT };
         let producer = match kind {
@@ -100,6 +108,7 @@ impl Source {
         Ok(Self {
             warning: options.get_warning(role),
             is_mode_assumed: options.is_mode_assumed(role, mode),
+            file_metadata,
             ..Self::new(producer, role, mode, options.input_format)
         })
     }
@@ -116,6 +125,7 @@ impl Source {
             arrival_time: Instant::now(),
             pause_timer: None,
             has_ended: false,
+            file_metadata: None,
         }
     }
 
@@ -251,7 +261,7 @@ impl Source {
                 return Poll::Ready(Ok(Some(Input { frames, capture_time: can_be_late.then_some(self.arrival_time) })));
             }
             if self.has_ended {
-                return Poll::Ready(self.decoder.check_end().map(|()| None));
+                return Poll::Ready(self.check_file_version().and_then(|()| self.decoder.check_end()).map(|()| None));
             }
             let event = match &mut self.producer {
                 Producer::Synthetic(source) => {
@@ -272,6 +282,16 @@ impl Source {
                 self.decoder.handle_pause();
             }
             self.pause_timer = None;
+        }
+    }
+
+    /// Fails if a regular file has changed since the start, because a part or a mix of two versions was read.
+    fn check_file_version(&self) -> Result<()> {
+        match &self.file_metadata {
+            Some(metadata) if has_file_changed(metadata, &get_standard_input_metadata()?) => {
+                Err(failure!(Unavailable, "the input was not delivered whole: the file has changed while it was sent"))
+            }
+            _ => Ok(()),
         }
     }
 
