@@ -61,11 +61,48 @@ Neither run measures the product's timings alone. They do show the following, by
 
 ### With a separate control plane
 
-The question stays, since no run has answered it. A zone cannot span machines: its 3 Gbit/s exceed the links. So there are again 20 zones of 8 vCPUs, but the
-roster nodes and distributors get machines of their own (`--control-hosts`), the slowest hosts take those roles, and the generators run at a lower priority than the relays.
+The question stayed, since no run had answered it. A zone cannot span machines: its 3 Gbit/s exceed the links. So the roster nodes and distributors got machines of their own (`--control-hosts`), and
+the generators ran at nice 10. Each run is on new hosts: Zen 4 guests with 8 vCPUs and an MTU of 1,500. Links are by TCP with all machines at once. "Late" counts waits of over 3 s.
 
-Five times the night, and a million listeners, ask whether the distributors, the roster and the key streams keep up with 10,000 joins a second and 20,000 removals at once.
-The first has a variant without the broadcast's video, on 80 zones. The second needs 120, since 4,167 listeners cost 1.9 cores with their relay.
+| Run; seed | Zones | Change | Links, least / median, Mbit/s | Generator: cores; lag p99 / max, ms | Steady frames delivered | Late joins; resumptions; of the video |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1; 52 | 20 | | 353 / 824 | 82; 124 / 9,992 | 94.7% | 3,610; 7,300; 12,307 |
+| 2; 58 | 30 | Two relays in a zone | 22 / 636 | 101; 47 / 4,931 | 99.08% | 938; 2,726; 8,072 |
+| 3; 58 | 30 | Browsers have the site's manifest; the slowest 4 of 37 hosts are unused | 243 / 582 | 89; 19 / 4,232 | 99.60% | 96; 968; 1,219 |
+| 4; 7022 | 30 | 12 more relays die in the surge; late keys move nobody; half the machines never idle | 314 / 894 | 101; 43 / 8,788 | 98.42% | 1,261; 1,255; 6,999 |
+| 5; 7022 | 30 | The same scenario; video resumes at a recent keyframe, and sooner after loss | 471 / 1,015 | 93; 23 / 871 | 99.963% | 69; 2; 134 |
+
+- **The control plane is no limit at 40,000.** Four distributors took 0.5 cores together, and no healthy zone froze again.
+- **The generator has no large part.** Sends take 24% of its time, reads 11% and the three ciphers 12%. I left it, and used more zones. That has a price: when both relays of a zone die, no link carries its 2 Gbit/s.
+  So the seeds are the first ones in which no zone loses both, which is 41% of them, and 10% with the second kill.
+- **The emulated browsers were wrong.** A real page has every relay from its site's manifest, and starts in its zone. The emulated ones had the ticket's 12. With the manifest, the viewers' QUIC handshakes fell from 691,000 to 240,000, and
+  a machine's mean traffic from about 110 to 50 Mbit/s.
+- **The hosts withhold CPU time.** Nearly all of run 3's misses are on five machines that lost 60 to 78% of some second to steal time. It comes and goes, and a probe before the run predicts it badly. I guessed that halting vCPUs cause it, and kept
+  half of the machines busy at idle priority in run 4. Their steal time fell to 5 to 8%, but their generators lagged five times more.
+- **A resumption just after a keyframe waited 2 s for the next,** by rule 5 below, and 1.0 to 1.7 s of failover came first. An early keyframe would help, but a large audience always has used up that allowance. Such a feed now gets up to 1.1 s of cached video, from a keyframe
+  that recent. In the simulator, with two relays that die 0.6 s before a keyframe, 7 of 12 seeds had 44 late resumptions of the video before, and 2 had one each after. The slowest resumption rose from 1.9 to 2.5 s. The second build also had other changes to the return of video.
+- **For 15 s after 4,000 removals, every join waited for a keyframe** in runs 4 and 5. The removals overflowed a roster feed, whose claims were then lost. They are now kept.
+
+### Five nights without video
+
+This variant asks whether the distributors, the roster and the key streams keep up with 200,000 browsers, 10,000 joins a second and 20,000 removals at once. It ran on 80 zones with seed 53.
+
+| Build | Links, least / median | Lag p99 / max, ms | Admissions for 346,000 viewers; never confirmed | False failovers | Late joins | After the restart, p50 / p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| That of run 3, with the control plane on the slowest hosts | 143 / 830 | 22 / 5,384 | 612,000; 217,000 | 29,699 | 16,328 | 1.8 / 3.0 s |
+| `41061718` with the kept claims, and on the fastest hosts | 157 / 762 | 22 / 1,458 | 464,000; 5,351 | 2,140 | 4,577 | 1.1 / 2.7 s |
+
+In the first, the removals made keys over 1.2 s late, and 85,000 viewers changed their distributor. In the second, about 3,000 joins that began within 5 s of the removals waited for 3 to 9 s, while the distributors were idle. That is not traced.
+
+### A whole zone
+
+Seed 53 kills both relays of one zone for 15 s. Its 2,500 listeners then overloaded their machine and its link with TLS handshakes to other zones, and 26,555 of those failed. 541 browsers had not resumed 100 s after the relays' return.
+`browsers-of-dead-zone.toml` shows a smaller form: 20 listeners need 9 to 15 s or more after the return, with four or five failed handshakes each. I suspect the 100 s for which a page with four penalties and any working gateway
+does not retry a failed one, but have not traced it. Native listeners on that link resume within 3.4 s, and lose frames until 10 s after the return. Without a limit on the link, the browsers resume in 1.4 s.
+
+### The release
+
+The last question is whether the release passes, on new seeds. The clusters are the same, and two runs share one where that saves time.
 
 ## Bottlenecks
 

@@ -1,6 +1,6 @@
 # 200,000 viewers at full rate, and a million listeners
 
-**200,000 viewers passed at the second attempt, and the million failed.** The runs used 8-vCPU guests with about 400 Mbit/s between them. Each machine was a zone with its own relays, and the
+**200,000 viewers passed at the second attempt. The million failed at first, and [plays with key distributors](#with-key-distributors), but misses P5.** The first runs used 8-vCPU guests with about 400 Mbit/s between them. Each machine was a zone with its own relays, and the
 publisher had one to itself. A machine's share had passed alone, with 3.3 cores for 4,000 viewers and 4.9 for 12,500 listeners.
 
 ## 200,000 viewers at 1.2 Mbit/s
@@ -27,6 +27,17 @@ The publisher's CPU time fell during the stall. Its link backed off, its signal 
 44 million signals. The probable cause, which no trace confirmed: each viewer challenges the publisher's clock about every 30 s, so 15,000 a second
 share that one link with the joins. Their answers go first, and unanswered challenges are repeated. In a rehearsal a challenge cost the publisher 11 µs
 and 70 bytes, which is 18 Mbit/s for a million. One answer for many viewers, as in Roughtime's hash tree, would remove that term.
+
+## With key distributors
+
+The question was whether 16 distributors remove that limit, and what a restart of the publisher then costs. 4,167 listeners take 1.9 cores with their relay, so the run had 120 zones of 8 vCPUs (Zen 4), four machines for the
+roster and the distributors, and one for the publisher. Links carried 40 to 1,743 Mbit/s, with a median of 644, and the generator's lag was 32 ms at p99 and at most 7.3 s. The build was `63f530d6` with the testbed's changes.
+
+All 1,000,000 were admitted, and P1 to P4 held, with a longest lockout of 2.4 s. The distributors took 2.8 cores, the publisher 0.1, the relays 161 and the generator 412. 98.8% of the steady frames arrived, and 99.75% on the 72 machines
+that never lost half of a second to steal time.
+
+**The limit is the restart, at 4,167 listeners for each relay thread.** In the silent second, pings alone kept the threads 70% busy. Then every listener asked another relay, and the sockets dropped 6 million datagrams. The return took 3.1 s at the median and
+7.4 s at p99 on those 72 machines, and playback was normal after about 10 s.
 
 ## Without loopback's help
 

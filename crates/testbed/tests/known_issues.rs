@@ -53,6 +53,15 @@ fn viewers_resume_after_a_pause_of_their_zone() {
 }
 
 #[test]
+#[should_panic(expected = "5 s after the restart")]
+fn browsers_play_soon_after_the_restart_of_a_zone_behind_a_narrow_link() {
+    for report in simulate_seeds(include_str!("known-issues/browsers-of-dead-zone.toml")) {
+        let second = &report.viewers.timeline[30];
+        assert_eq!(second.playing_count, second.viewer_count, "some listeners do not play 5 s after the restart");
+    }
+}
+
+#[test]
 #[should_panic(expected = "P5 is violated")]
 fn listeners_on_narrow_links_resume_after_a_relay_failure() {
     assert_p5_holds(simulate_seeds(include_str!("known-issues/narrow-failover.toml")));
