@@ -387,8 +387,7 @@ impl BucketFit {
             self.limit_rate = 0.0;
         } else if input.is_cautious && input.probe_demand.is_some() {
             // A sample holds few trains, so its delivery rate often understates a rate that passed without a queue.
-            let has_passed = input.sample.max_delay_s < MAX_JITTER_S && !input.sample.has_heavy_loss();
-            let passed_rate = if has_passed { delivery_rate.max(previous_rate) } else { delivery_rate };
+            let passed_rate = if has_passed(input.sample) { delivery_rate.max(previous_rate) } else { delivery_rate };
             self.rate = self.rate.min((passed_rate * MAX_PROBE_EXCESS).max(previous_rate));
         }
     }
@@ -485,11 +484,19 @@ impl BucketFit {
             if let Some((length, time)) = &mut self.burst_limit {
                 *length = (*length * get_growth(sample, Some(*time), BURST_GROWTH_S)).min(MAX_BURST_LENGTH);
             }
+        } else if probe_target.is_some() && sample.train_rate == 0.0 && has_passed(sample) {
+            // Audio that fills the rate leaves the padding no room for a train.
+            self.rate = self.rate.max((self.rate * MAX_PROBE_EXCESS).min(input.demand * 2.0));
         }
         if let Some(target) = probe_target.filter(|_| !self.has_no_limit()) {
             self.rate = self.rate.min(target.max(input.demand * MAX_HEADROOM));
         }
     }
+}
+
+/// Returns whether `sample` shows neither a queue nor an overflow.
+fn has_passed(sample: &Sample) -> bool {
+    sample.max_delay_s < MAX_JITTER_S && !sample.has_heavy_loss()
 }
 
 /// Returns the factor by which a limit grows in `sample`.
