@@ -24,12 +24,24 @@ const JOIN_PUBLISHER_INTERVAL: Duration = Duration::from_millis(40);
 const MAX_RELAY_NONCE_COUNT: usize = 8;
 /// A batch waits this long for its proof. With the intervals, that bounds the number of batches.
 const BATCH_LIFETIME: Duration = Duration::from_secs(5);
+/// While viewers wait for it, the root of an unanswered batch joins a later one at this interval. The tree changes when a
+/// publisher restarts, which loses requests, and a viewer repeats its own only after 700 ms.
+const REPEAT_INTERVAL: Duration = Duration::from_millis(200);
+const MAX_REPEAT_COUNT: u32 = 2;
 
 struct SentBatch {
     tree: NonceTree,
-    /// The link of each leaf of `tree`.
-    links: Vec<LinkId>,
+    /// The link of each leaf of `tree`, or `None` for the root of an earlier batch.
+    links: Vec<Option<LinkId>>,
     sent_at: Instant,
+    remaining_repeat_count: u32,
+}
+
+impl SentBatch {
+    fn get_repeat_time(&self) -> Option<Instant> {
+        let remaining_count = self.remaining_repeat_count;
+        (remaining_count > 0).then(|| self.sent_at + REPEAT_INTERVAL * (MAX_REPEAT_COUNT + 1 - remaining_count))
+    }
 }
 
 #[derive(Default)]
@@ -38,6 +50,15 @@ pub struct ClockBatches {
     /// Oldest first.
     sent_batches: VecDeque<SentBatch>,
     next_send_time: Instant,
+}
+
+impl ClockBatches {
+    /// Returns when the next batch is due.
+    fn get_send_time(&self) -> Option<Instant> {
+        let repeat_times = self.sent_batches.iter().filter_map(SentBatch::get_repeat_time);
+        let time = if self.queued_nonces.is_empty() { repeat_times.min()? } else { Instant::ZERO };
+        Some(time.max(self.next_send_time))
+    }
 }
 
 impl Broadcast {
@@ -65,9 +86,13 @@ impl Broadcast {
             .and_then(|index| batches.remove(index));
         let Some(SentBatch { tree, links, .. }) = batch else { return context.count_drop("unexpected_clock_proof") };
         for (leaf_index, link) in links.into_iter().enumerate() {
-            if self.audience.contains(link) || self.neighbors.contains_key(&link) {
-                let message = Message::ClockProof(Box::new(tree.derive_proof(leaf_index, proof)));
-                send_signal(context, Flow::Control, Some(link), &message);
+            match link {
+                None => self.handle_clock_proof(context, &tree.derive_proof(leaf_index, proof)),
+                Some(link) if self.audience.contains(link) || self.neighbors.contains_key(&link) => {
+                    let message = Message::ClockProof(Box::new(tree.derive_proof(leaf_index, proof)));
+                    send_signal(context, Flow::Control, Some(link), &message);
+                }
+                Some(_) => {}
             }
         }
     }
@@ -76,18 +101,25 @@ impl Broadcast {
     pub(super) fn forward_clock_requests(&mut self, context: &mut Context<'_>) -> Option<Instant> {
         let now = context.now.instant;
         while self.clock_batches.sent_batches.pop_front_if(|batch| now >= batch.sent_at + BATCH_LIFETIME).is_some() {}
-        if self.clock_batches.queued_nonces.is_empty() {
-            return None;
-        }
-        if now < self.clock_batches.next_send_time {
-            return Some(self.clock_batches.next_send_time);
+        let send_time = self.clock_batches.get_send_time();
+        if send_time.is_none_or(|time| now < time) {
+            return send_time;
         }
         let next_hop = self.find_next_hop(now, context);
-        let (links, nonces) = (std::mem::take(&mut self.clock_batches.queued_nonces).into_iter())
-            .filter(|(link, _)| Some(*link) != next_hop)
-            .flat_map(|(link, nonces)| nonces.into_iter().map(move |nonce| (link, nonce)))
-            .unzip();
-        let tree = NonceTree::new(nonces)?;
+        let (mut links, mut nonces): (Vec<_>, Vec<_>) = (std::mem::take(&mut self.clock_batches.queued_nonces)
+            .into_iter())
+        .filter(|(link, _)| Some(*link) != next_hop)
+        .flat_map(|(link, nonces)| nonces.into_iter().map(move |nonce| (Some(link), nonce)))
+        .unzip();
+        let has_viewer = links.iter().flatten().any(|link| self.audience.contains(*link));
+        for batch in self.clock_batches.sent_batches.iter_mut() {
+            if batch.get_repeat_time().is_some_and(|time| time <= now) {
+                batch.remaining_repeat_count -= 1;
+                links.push(None);
+                nonces.push(batch.tree.root());
+            }
+        }
+        let Some(tree) = NonceTree::new(nonces) else { return self.clock_batches.get_send_time() };
         send_signal(context, Flow::Control, next_hop, &Message::ClockRequest(tree.root()));
         let role = next_hop.and_then(|link| self.neighbors.get(&link)).map(|neighbor| neighbor.role);
         let distribution = self.content.as_ref().and_then(|content| content.header.get_unverified().get_distribution());
@@ -98,7 +130,8 @@ impl Broadcast {
             (Some(_), _) => JOIN_RELAY_INTERVAL,
         };
         self.clock_batches.next_send_time = now + interval;
-        self.clock_batches.sent_batches.push_back(SentBatch { tree, links, sent_at: now });
-        None
+        let remaining_repeat_count = if has_viewer && distribution.is_some() { MAX_REPEAT_COUNT } else { 0 };
+        self.clock_batches.sent_batches.push_back(SentBatch { tree, links, sent_at: now, remaining_repeat_count });
+        self.clock_batches.get_send_time()
     }
 }
