@@ -154,6 +154,8 @@ pub enum Message {
     Skip { start: Start, rendition: u8 },
     /// A relay tells a publisher whether it has lost contact with all other relays of the stream.
     SetIsolated(bool),
+    /// Like `SourceLost`, to the viewers of a worker that has many. They start their search later.
+    CrowdSourceLost,
 }
 
 /// What a viewer and its relay exchange about a key stream. Its `Announce`, `Reply` and `KeySlice` need no such envelope.

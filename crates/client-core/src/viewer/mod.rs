@@ -331,7 +331,10 @@ impl ViewerNode {
             Message::KeyStream(_, KeyStreamMessage::Heartbeat(bytes)) => {
                 self.receiver.handle_key_stream_heartbeat(now, &bytes)
             }
-            Message::SourceLost => self.relay_monitor.handle_source_lost(now.instant, link, &mut self.connection),
+            Message::SourceLost | Message::CrowdSourceLost => {
+                let is_crowded = message == Message::CrowdSourceLost;
+                self.relay_monitor.handle_source_lost(now.instant, link, is_crowded, &mut self.connection)
+            }
             Message::NewestBundle(bytes) => self.receiver.handle_previous_end(now, &bytes),
             Message::NewestBundleRequest => self.send_newest_bundle(link),
             Message::EnrolledRelays { records, replaces } => {

@@ -124,9 +124,15 @@ impl RelayMonitor {
     }
 
     /// Gives the relay at `link` time to find another source.
-    pub fn handle_source_lost(&mut self, now: Instant, link: LinkId, connection: &mut RelayConnection) {
+    pub fn handle_source_lost(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        is_crowded: bool,
+        connection: &mut RelayConnection,
+    ) {
         self.source_lost_since.get_or_insert(now);
-        connection.selector.handle_source_fault(now, link);
+        connection.selector.handle_source_fault(now, link, is_crowded);
     }
 
     /// Returns whether the unverified bundle `bytes` from `link` must wait for a copy with more layers from another

@@ -10,6 +10,9 @@ use super::Broadcast;
 use crate::Context;
 use crate::admission::PeerRole;
 
+/// One handshake of each of this many viewers takes a worker about 0.2 s.
+const MIN_CROWD_VIEWER_COUNT: usize = 1000;
+
 impl Broadcast {
     /// Processes a `message` of the viewer at `link`, which `is_member` if any distributor has admitted it. This is the
     /// key stream of `distributor`.
@@ -45,6 +48,7 @@ impl Broadcast {
     /// for a media stream.
     pub(super) fn describe_source(&self, has_fault: bool) -> Option<Message> {
         match (self.distributor, has_fault) {
+            (None, true) if self.audience.len() >= MIN_CROWD_VIEWER_COUNT => Some(Message::CrowdSourceLost),
             (None, _) => has_fault.then_some(Message::SourceLost),
             (Some(distributor), true) => Some(Message::KeyStream(distributor, KeyStreamMessage::Stalled)),
             (Some(_), false) => self.content.as_ref().map(|content| content.create_announcement()),

@@ -1,5 +1,6 @@
 //! One relay worker and its peers, on virtual time.
 
+mod clock_requests;
 mod enrollment;
 mod hostile_relay;
 mod joins;
@@ -156,15 +157,14 @@ impl Network {
 
     /// Returns the link of a publisher that has announced its incarnation, and the incarnation's keys.
     fn connect_publisher(&mut self) -> (LinkId, Identity, Incarnation) {
+        self.connect_publisher_of_kind(blindrelay_proto::StreamKind::Media)
+    }
+
+    fn connect_publisher_of_kind(&mut self, kind: blindrelay_proto::StreamKind) -> (LinkId, Identity, Incarnation) {
         let Signer { credential, identity, .. } = self.issue_signer(Role::Publisher(CHANNEL));
         let link = self.connect(CHANNEL, Admission::Credential(credential.clone()), &identity);
         let incarnation = Incarnation { number: 1, signing_key: identity.public().signing };
-        let header = StreamHeader {
-            channel: CHANNEL,
-            incarnation,
-            exchange_key: identity.public().exchange,
-            kind: blindrelay_proto::StreamKind::Media,
-        };
+        let header = StreamHeader { channel: CHANNEL, incarnation, exchange_key: identity.public().exchange, kind };
         let header = Signer { credential, identity: identity.clone(), channel_secret: None }.sign(header);
         self.send_message(link, &Message::Announce(Box::new(header)));
         (link, identity, incarnation)

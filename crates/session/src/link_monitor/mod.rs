@@ -63,6 +63,8 @@ pub(crate) struct LinkMonitor {
     losses: [LossDetector; 3],
     defect: Option<Defect>,
     last_source_fault: Option<Instant>,
+    /// How much later than usual the newest stall counts, because the relay has many viewers.
+    pub crowd_delay: Duration,
 }
 
 impl LinkMonitor {
@@ -82,6 +84,7 @@ impl LinkMonitor {
             losses: Default::default(),
             defect: None,
             last_source_fault: None,
+            crowd_delay: Duration::ZERO,
         }
     }
 
@@ -148,11 +151,12 @@ impl LinkMonitor {
     }
 
     /// Records the relay's report of a fault of its source. A stall that the link itself does not explain may then last
-    /// one more timeout, counted from `now` at the latest. Only progress renews that allowance.
-    pub fn record_source_fault(&mut self, now: Instant) {
+    /// one more timeout, counted from `now` at the latest. Only progress renews that allowance, to which `crowd_delay` is added.
+    pub fn record_source_fault(&mut self, now: Instant, crowd_delay: Duration) {
         let is_renewed = self.last_source_fault.replace(now).is_none_or(|time| time < self.last_progress);
         if is_renewed && self.is_proven() && self.failure.is_none() && !self.is_repairing(&self.status) {
-            self.stall_start = now.min(self.stall_start + self.stall_timeout.unwrap_or_default());
+            self.stall_start = now.min(self.stall_start + self.stall_timeout.unwrap_or_default()) + crowd_delay;
+            self.crowd_delay = crowd_delay;
         }
     }
 

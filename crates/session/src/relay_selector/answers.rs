@@ -170,7 +170,9 @@ impl RelaySelector {
         let mut is_expired = now >= answered_at.unwrap_or(attempt.started_at) + ATTEMPT_TIMEOUT;
         if is_unsuitable && self.is_viewer() {
             let poll_interval = Duration::from_millis(attempt.greeting.poll_interval_ms.into());
-            self.search.apply_poll_interval(attempt.started_at, poll_interval);
+            let delayed_link = self.selected_links().next().filter(|_| self.search.round_count == 1);
+            let crowd_delay = delayed_link.map_or(Duration::ZERO, |link| link.monitor.crowd_delay);
+            self.search.apply_poll_interval(attempt.started_at - crowd_delay, poll_interval);
         }
         if self.is_remote(rank) && self.has_local_link() {
             let is_congested =

@@ -385,8 +385,9 @@ impl RelaySelector {
 
     /// Gives the relay at `link`, which reports a fault of its own source, time to repair it: one more stall timeout,
     /// and a longer comparison. Earlier comparisons say nothing about this fault.
-    pub fn handle_source_fault(&mut self, now: Instant, link: LinkId) {
-        self.find_link_mut(link).into_iter().for_each(|link| link.monitor.record_source_fault(now));
+    pub fn handle_source_fault(&mut self, now: Instant, link: LinkId, is_crowded: bool) {
+        let crowd_delay = if is_crowded { rounds::CROWD_DELAY } else { Duration::ZERO };
+        self.find_link_mut(link).into_iter().for_each(|link| link.monitor.record_source_fault(now, crowd_delay));
         if self.is_selected(link) {
             self.comparison_backoff.reset(now + TRIAL_DURATION);
         }

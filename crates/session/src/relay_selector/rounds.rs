@@ -17,6 +17,9 @@ use super::{ActiveLink, Goal, RelaySelector, SelectorRole};
 pub(super) const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(8);
 /// The time that the rounds before the first poll of another zone take. No greeting delays a round longer.
 const MAX_POLL_DELAY: Duration = ROUND_INTERVAL.saturating_mul(9);
+/// The viewers of a crowded relay start a search this much later. Otherwise their handshakes would fill the relays' CPUs
+/// just when a standby publisher takes over. The second round is not delayed.
+pub(super) const CROWD_DELAY: Duration = ROUND_INTERVAL.saturating_mul(4);
 /// The retry budget, in handshakes per second. Twice as many may start at once.
 const MAX_ATTEMPT_RATE: f64 = 8.0;
 /// A search that has started this many handshakes gives every second one to other zones, and repeats them sparingly.

@@ -135,7 +135,7 @@ fn create_recovered_viewer(seed: u64) -> (Network, usize) {
 fn source_fault_shortens_the_pause_after_a_narrow_period() {
     for seed in SEEDS {
         let (mut network, index) = create_recovered_viewer(seed);
-        network.selector.handle_source_fault(network.now.instant, network.get_healthy_links()[0]);
+        network.selector.handle_source_fault(network.now.instant, network.get_healthy_links()[0], false);
         network.run_for_ms(9000);
         assert_ne!(network.get_healthy_relays(), [index], "seed {seed}");
     }
@@ -246,13 +246,31 @@ fn no_poll_interval_keeps_a_viewer_in_a_stalled_zone() {
 }
 
 #[test]
+fn report_of_a_crowded_relay_delays_the_first_handshake_and_not_the_escape_from_a_stalled_zone() {
+    for seed in SEEDS {
+        let [usual, crowded] = [false, true].map(|is_crowded| {
+            let mut network = stall_crowded_relays(seed, 5, 5, u16::MAX);
+            let (initial_count, link) = (network.attempted_links.len(), network.get_healthy_links()[0]);
+            network.run_for_ms(440);
+            network.selector.handle_source_fault(network.now.instant, link, is_crowded);
+            network.run_for_ms(1000);
+            let handshake_count = network.attempted_links.len() - initial_count;
+            network.run_for_ms(3000);
+            (handshake_count, network.max_gap)
+        });
+        assert_eq!([usual.0, crowded.0], [1, 0], "seed {seed}");
+        assert!(crowded.1 <= usual.1 + Duration::from_millis(100), "seed {seed}: {usual:?}, {crowded:?}");
+    }
+}
+
+#[test]
 fn viewer_soon_repeats_a_deficient_trial_if_its_relay_reports_a_fault_of_its_source() {
     for seed in SEEDS {
         let mut network = Network::start(SelectorRole::Viewer, 2, seed);
         network.selector.trial_rate = Some(50_000.0);
         let (link, index) = (network.get_healthy_links()[0], network.get_healthy_relays()[0]);
         network.relays.iter_mut().for_each(|relay| relay.supply = Supply::Incomplete);
-        network.selector.handle_source_fault(network.now.instant, link);
+        network.selector.handle_source_fault(network.now.instant, link, false);
         network.run_for_ms(2000);
         assert_eq!(network.activation_count, 1, "seed {seed}");
         network.relays[1 - index].supply = Supply::Complete;

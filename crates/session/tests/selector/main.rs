@@ -393,13 +393,13 @@ fn relay_that_reports_a_fault_of_its_source_keeps_a_viewer_for_3_s_while_a_trial
         network.relays[index].supply = Supply::Incomplete;
         let link = network.get_healthy_links()[0];
         for step in 1..=29 {
-            network.selector.handle_source_fault(network.now.instant, link);
+            network.selector.handle_source_fault(network.now.instant, link, false);
             network.complete_media_count = 0;
             network.run_for_ms(100);
             assert!(step < 10 || network.complete_media_count > 0, "no complete media in step {step}");
             assert!(network.failovers.is_empty() && (step < 5 || network.activation_count == 1), "step {step}");
         }
-        network.selector.handle_source_fault(network.now.instant, link);
+        network.selector.handle_source_fault(network.now.instant, link, false);
         assert_failover(network, index, 200, FailoverReason::MissingLayer);
     });
 }
@@ -459,7 +459,7 @@ fn viewer_tries_another_zone_when_a_neighbor_of_its_relay_is_narrow_too() {
         network.relays[index].supply = Supply::Incomplete;
         network.set_relay_link(1 - index, LinkProfile { bandwidth_kbps: 400.0, ..create_profile(0.0, 40.0) });
         let link = network.get_healthy_links()[0];
-        network.selector.handle_source_fault(network.now.instant, link);
+        network.selector.handle_source_fault(network.now.instant, link, false);
         network.run_for_ms(2000);
         let media_count = network.complete_media_count;
         network.run_for_ms(100);
