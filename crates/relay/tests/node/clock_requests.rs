@@ -1,0 +1,32 @@
+//! Viewers' requests for a clock proof.
+
+use blindrelay_proto::StreamKind;
+use blindrelay_proto::clock_proof::ClockProof;
+use blindrelay_proto::distribution::{ChannelRoot, Distribution};
+
+use super::*;
+
+#[test]
+fn lost_clock_request_is_repeated_twice_and_answered_once() {
+    let mut network = Network::new();
+    let secret = ChannelRoot::derive(&Identity::generate(&mut Entropy::from_seed(1))).derive_channel_secret(&CHANNEL);
+    let distributors = vec![blindrelay_proto::DistributorId([1; 4])];
+    let kind = StreamKind::DistributedMedia(Distribution { secret_id: secret.compute_id(), distributors });
+    let (publisher, identity, _) = network.connect_publisher_of_kind(kind.clone());
+    let viewer = network.connect_viewer();
+    network.send_message(viewer, &Message::ClockRequest([7; 32]));
+    network.run_for(1000);
+    let roots = Vec::from_iter(network.find_messages(publisher).filter_map(|message| match message {
+        Message::ClockRequest(root) => Some(*root),
+        _ => None,
+    }));
+    assert_eq!(roots.len(), 3);
+    let header = StreamHeader::new(CHANNEL, 1, identity.public(), kind);
+    for root in &roots[1..] {
+        network.send_message(publisher, &Message::ClockProof(Box::new(ClockProof::sign(&header, &identity, *root, 1))));
+    }
+    network.run_for(100);
+    let is_answer =
+        |message: &&Message| matches!(message, Message::ClockProof(it) if it.nonce == [7; 32] && it.verify(&header));
+    assert_eq!(network.find_messages(viewer).filter(is_answer).count(), 1);
+}
