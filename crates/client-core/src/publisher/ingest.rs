@@ -246,7 +246,7 @@ impl Ingest {
         // Only a viewer with several distributors abandons its hello.
         let wait =
             if distributor.header().kind == StreamKind::Media { Duration::ZERO } else { distributor.get_own_wait(now) };
-        let queue = (distributor.get_stats().pending_handshake_count, wait);
+        let queue = (distributor.get_stats(), wait);
         let queue_scale = broadcast.admission_pacer.get_queue_scale();
         self.joins.grant_credit(now.instant, &mut connection.endpoint, queue_scale, queue);
     }
