@@ -290,3 +290,23 @@ fn a_queue_on_a_link_that_one_audio_stream_fills_is_no_overload() {
     // Trains of 20 and 50 kB/s.
     assert_eq!([50, 20].map(is_overloaded), [false, true]);
 }
+
+#[test]
+fn probe_makes_room_for_a_train_when_audio_fills_its_rate() {
+    let mut bucket = BucketFit::new(Instant::ZERO);
+    bucket.set_measured_rate(6000.0);
+    let sample = Sample { duration_s: 0.5, expected_count: 2.0, delivery_rate: 5000.0, ..Sample::default() };
+    let input = bucket::Input {
+        sample: &sample,
+        passed_share: None,
+        is_limited: false,
+        demand: 4800.0,
+        probe_demand: Some(130_000.0),
+        is_cautious: true,
+    };
+    let rates = [(); 4].map(|()| {
+        bucket.handle_sample(&input);
+        bucket.rate()
+    });
+    assert_eq!(rates, [7500.0, 9375.0, 9600.0, 9600.0]);
+}
