@@ -18,6 +18,7 @@ of its time, and its figures are not updated. The [docs](../README.md#documentat
 | [publisher-uplink](publisher-uplink.md) | The bundle interval and the renditions on the publisher's link |
 | [feed-scheduler](feed-scheduler.md) | Priorities, expiry, stills and early keyframes, and the attempts that failed |
 | [random-misses](random-misses.md) | The causes of the random schedules that miss P5, a stalled publisher, and a rolling restart of calls |
+| [video-recovery](video-recovery.md) | What probes and budgets cost after a fault, what else the random misses are, and why `narrow-failover` fails |
 
 ## Roster and administration
 

@@ -74,6 +74,12 @@ fn viewers_resume_when_they_fill_the_last_relay_of_their_zone() {
 }
 
 #[test]
+#[should_panic(expected = "P5 is violated")]
+fn viewers_regain_their_video_after_the_ingest_relay_narrows() {
+    assert_p5_holds(simulate_seeds(include_str!("known-issues/narrow-ingest-relay.toml")));
+}
+
+#[test]
 fn remote_viewers_regain_their_video_after_a_second_of_heavy_loss() {
     assert_p5_holds(simulate_seeds(include_str!("known-issues/false-remote-overflow.toml")));
 }
