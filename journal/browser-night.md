@@ -108,7 +108,7 @@ The last question is whether the release passes, on new seeds. The clusters are 
 
 1. **Distributors dropped merged datagrams.** Their socket in `bench` has timestamps and, on several machines, a wildcard address. Three control messages
    did not fit the buffer. Loopback runs and the simulator could not show it. The audience then fell back to the embedded distributor, whose
-   admissions filled the publisher's uplink (4,895 kbit/s) and froze everyone's video. Nothing protects the media from that fallback yet.
+   admissions filled the publisher's uplink (4,895 kbit/s) and froze everyone's video. [Its admissions are now paced](key-distributors.md#overload).
 2. **TLS handshakes got only spare time,** at worst 50 a second, and their cost lowered the thread's measured speed. A token bucket now lets 4,000 run at the rate of joins,
    so a flood still gets only spare time. I found this by reading, so no run shows its gain alone.
 3. **A browser's failover began with TLS.** The last relay of the zone admitted about 70 viewers a second for 3 s. A page cannot tell a queued QUIC handshake from a dead

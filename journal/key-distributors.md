@@ -34,6 +34,76 @@ At `8b0b940`, of 200 random schedules with distributors (seeds from 10^12 + 6000
 The former also kill, pause, partition and duplicate distributors. Nine of the 20 fail without distributors too; most others miss
 the bound of a join by under a second.
 
+## Overload
+
+[The whole night](browser-night.md#the-whole-night) showed a collapse by counters only. One pause of a server does not cause it, so the simulator got `stalls`: a server
+alternates at random between running and stalling. The runs have 1,500 viewers and about 400 later joins, four distributors that compute 400 handshakes a second while
+they run, five roster nodes, and 25 s of stalls. Each figure is one run with seed 1, and P1 to P4 held in all.
+
+| What stalls; longest stall, longest run | Build | Admissions | Failed sources | Relays left for keys or signals | Frozen | Joins over 3 s |
+| --- | --- | --- | --- | --- | --- | --- |
+| One distributor; 3 s, 0.6 s | Before | 5,247 | 3,591 | 0 | 0.0% | 0 |
+| | After | 2,349 | 466 | 0 | 0.0% | 0 |
+| All distributors; 2 s, 0.3 s | Before | 18,806 | 38,377 | 1,361 | 17.1% | 280 |
+| | After | 6,838 | 4,898 | 196 | 0.1% | 180 |
+| All roster nodes; 0.99 s, 0.05 s | Before | 5,208 | 6,373 | 278 | 3.8% | 5 |
+| | After | 2,545 | 658 | 8 | 2.5% | 1 |
+
+| Cause | Change |
+| --- | --- |
+| A viewer closed its second session at the first key of a stalling distributor, and handshook again at the next stall | It keeps the session until the better source has been on time for 5 to 15 s. The device limit is unaffected, because the best distributor still sees every device |
+| A viewer could not tell whether another distributor would be better | The publisher signs which are **late**. While no alternative is on time, the timeout is 3 s instead of 1.2 s, and it restarts when the first recovers |
+| Any late key counted against the relay | Only one that the publisher says was stored. Otherwise the relay owes at most an admission, and a signed queue excuses that |
+| Up to 4,096 hellos waited at a distributor, which cannot know that their viewers have left | Once one is 300 ms old, the queue holds one second of admissions. Relays hold the rest, serve joiners in a turn of their own, and discard abandoned hellos |
+| The embedded distributor's grants, claims and updates took the whole uplink | A crowd is admitted only while all traffic is under 85% of the link's rate |
+
+The first three changes alone (the second in a weaker form, which still let viewers reach the embedded distributor) cut the second case to 7,234 admissions, but **raised** its frozen share to 26%.
+The rest removed that. The joins of that case stay slow: its distributors admit about 50 viewers a second each.
+
+For the uplink, 4,000 viewers with old tickets joined a broadcast of 1.2 Mbit/s on 5 Mbit/s within 0.5 s:
+
+| Limit | Frozen, on links that carry the video | Admissions a second |
+| --- | --- | --- |
+| None | 25% | Not measured; the median join took 11 s |
+| 70% | 0 | About 170 |
+| **85%, and bundles of 40 ms** | 0 in four runs | About 300; the median join took 7 to 9 s |
+| None, and no external distributors | 0 | About 900 |
+
+An admission costs about 800 bytes with distributors and 300 without, because a grant holds up to 15 generations and each hello needs a claim. So the limit applies only with them.
+
+**A wrong first version.** The queue's limit was 0 once a hello was 300 ms old. Behind a slow roster every hello is, so each link kept its least window of 64, and idle distributors
+admitted a few hundred a second. A run with 200,000 listeners showed it. With 1,000 joins a second and a round trip of 400 ms to the roster, the joins' p99 in `sim` was
+927 ms without any limit, 2,357 ms with that version, and is 1,511 ms now. A floor of 400 hellos gave 1,429 ms, and was not kept.
+
+**Removals of 51 to 71 s.** The publisher had its roster views meanwhile, so I suspected the administrators' own congested paths. A removal takes three rounds, and only a finished request
+counted as progress. It therefore timed out after 10 s and started over for as long as the congestion lasted. Each round now counts. The slowest of 260 removals, in four runs with 60 s of a bad link:
+
+| Loss, round trip | Before | Each round counts | Also 3 s of silence before a lossy link is replaced (not kept) |
+| --- | --- | --- | --- |
+| 10%, 3 s | 80 s (never) | 45 s | 45 s |
+| 50%, 0.4 s | 61 s | 30 s | 23 s |
+| 70%, 0.1 s | 52 s | 53 s | 53 s |
+
+So this is one cause of such waits, and nothing proves that it was the night's. The last row is not traced; a third of that load takes under 3 s.
+
+**Mass removals.** They overflow the feed of a distributor with few viewers, such as the embedded one. Its claims were lost with it, so rule 10c made every joiner wait for a keyframe
+for 15 s. An overflowed feed now keeps its claims, like that of a watcher that has died.
+
+Of 550 random schedules with distributors (seeds from 10^12 + 7000 and + 8000), 56 missed P5 before the changes of the first table and 59 after, and none P1 to P4.
+
+## Key updates for each zone
+
+Every relay with viewers gets every distributor's whole updates. `key_scale` with one distributor's share of each audience, and each departure counted as a removal, bounds their payload:
+
+| Audience | Distributors | Changes a second, at each | For each relay | Of a zone's link of 500 Mbit/s |
+| --- | --- | --- | --- | --- |
+| 40,000 | 4 | 50 | 0.7 Mbit/s | 0.1% |
+| 200,000 | 8 | 125 | 3.4 Mbit/s | 0.7% |
+| 1,000,000 | 16 | 63 | 4.3 Mbit/s | 0.9% |
+
+That exceeds the stream itself from 200,000 on, but is at most about 1% of what a relay sends to its viewers. A tree for each zone would tie a session to its zone, so that a failover to another
+needs a handshake. It is not built.
+
 ## Review
 
 A second reader checked the code against the safety rules and the design review. The rules hold. It found:
@@ -54,7 +124,8 @@ In the first implementation, a ticket was expanded with the key stream's ID inst
 ## Limits
 
 - The list of distributors is fixed for an incarnation, and the manifest shows their addresses.
-- A key update still goes whole to every zone. Trees for each zone are not built, so a million viewers with heavy removals remain out of reach.
+- When everyone loses the roster, the publisher still seals under the generation that it drew just afterwards. Only the embedded distributor has released that, and frames wait only 5 s for a key.
+  Pausing earlier would prevent the loss, but add a pause to outages of 2 to 2.5 s, whose frames now arrive late.
 - A joiner cannot tell a dead distributor from a relay that withholds its key stream, so it may also change its relay.
 - A crashed device's session at an external distributor does not expire by silence, so that subscriber's later joins wait for a keyframe.
 - At `8b0b940`, `sim --random 1 --seed 1000000005070` has 12 s without a frame after both relays have altered and dropped control messages.
@@ -143,8 +214,8 @@ A viewer whose secret matches `secret_id` ranks the header's distributors by a r
 best three, and then the embedded one. Any other ticket has only the embedded one, as before.
 
 - It opens the first source, and sends a clock request in parallel.
-- It opens the next after 1.2 s of bundles without a new generation, or at once if its relay says that the last one's stream has stalled.
-- When a source delivers a current generation, it leaves all **worse** ones. Better ones stay open. When one of them returns, the viewer
+- It opens the next after 1.2 s of bundles without a new generation, or at once if its relay says that the last one's stream has stalled. [Overload](#overload) has the exceptions.
+- When a source has delivered each generation for 5 to 15 s, it leaves all **worse** ones. Better ones stay open. When one of them returns, the viewer
   handshakes with it after a random delay of up to 10 s.
 
 A restart of the sender costs a viewer one slice and one clock proof. Relays batch clock requests every 20 ms for such a stream, and 40 ms toward the publisher.

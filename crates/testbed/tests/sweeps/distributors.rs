@@ -142,3 +142,37 @@ fn removal_behind_a_long_queue_is_confirmed() {
     );
     assert_overload_meets_bounds(&scenario, 4);
 }
+
+/// A known issue: the publisher seals under a generation that only its embedded distributor could release.
+#[test]
+#[should_panic(expected = "frames lacked their key")]
+fn frames_from_the_start_of_a_long_roster_outage_get_their_key() {
+    let scenario = create_broadcast(
+        "distributor_count = 1",
+        "viewer_count = 4",
+        "event = [{ at_s = 5, action = 'partition', target = 'roster:all', duration_s = 9 }]",
+    );
+    assert_no_frame_lacks_its_key(&scenario);
+}
+
+/// A known issue: the embedded distributor admits only as fast as the publisher's CPU and uplink allow.
+#[test]
+#[should_panic(expected = "frames lacked their key")]
+fn large_audience_loses_no_frame_when_all_distributors_fail() {
+    let scenario = create_broadcast(
+        "distributor_count = 2",
+        "viewer_count = 80",
+        "event = [{ at_s = 10, action = 'kill', target = 'distributor:all' }]\n\
+         simulator.publisher_handshakes_per_s = 8",
+    );
+    assert_no_frame_lacks_its_key(&scenario);
+}
+
+#[track_caller]
+fn assert_no_frame_lacks_its_key(scenario: &Scenario) {
+    for seed in 1..=4 {
+        let report = simulate(&Scenario { seed, ..scenario.clone() }, &FaultConfig::default()).report;
+        let frame_count = report.counters["viewer"].get("frame_without_key").copied().unwrap_or(0);
+        assert_eq!(frame_count, 0, "seed {seed}: {frame_count} frames lacked their key");
+    }
+}
