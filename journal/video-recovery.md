@@ -76,4 +76,6 @@ None was kept. Next: parity across batches, as a call's audio has.
   A standby without a queue beside the old link's would show that no probe is needed.
 - **A zone's last relay at 90% of its CPU time** works off the backlog of its new viewers for 1.5 s, and takes the video of a quarter of them for up to 5 s.
 - **Two relays that lose each other** were left as they are. Any rule that refuses the second copy lets a hostile one hold the broadcast.
+- **A network that is limited in datagrams fares worse than the figures of 0.2.0.** At 160% of the limit, the slowest join took 2.3 s and 96.4% of the frames arrived; now it is 11.2 s and 79.6%.
+  Without the changes to the congestion controller above it is 8.0 s and 79.1%, so the cause is older. It is not traced.
 - **The code did not shrink.** These changes added about 150 lines and four constants.
