@@ -45,3 +45,16 @@ Both are expected failures with unchanged seeds and bounds.
 | `repair_does_not_multiply_the_load_on_a_short_queue` | 7 | One viewer waited for 3,046 ms |
 
 The one schedule that stalled after both relays had forged bundles now passes, without a fix.
+
+## Text, files and status
+
+An independent model tested the commands against their documents.
+
+| Fault | Decision |
+| --- | --- |
+| A line of `--text-input` from before the answer was dropped with exit code 0, and the start of a line could reach the next caller | A line belongs to the call of its first byte, and any other gives 3. Holding it for the answer was rejected, since nothing from before the answer may be sent |
+| Each line waited for its own confirmation: 151 lines in 18 s at a round trip of 80 ms | 128 may be unconfirmed |
+| An unread standard error dropped confirmed texts | The receiver exits with 3, as for a data frame that its output refuses. Blocking was rejected, because it would stop the call's media |
+| A file that changed while it was sent arrived as a mix of two versions | Its length and modification time are compared with those at the start |
+| An MPEG-TS file lost all its pictures with exit code 0, because it had no keyframe | Skipped pictures give 2. The first version also failed for any damage, and so for joined segments, whose counters restart although nothing is lost |
+| `status` said `no-relay` after a publisher's end, or when only the command lacked the relays | Roster nodes report the publisher's end, and whether it states that it has a relay |
