@@ -56,4 +56,19 @@ With 6,000 viewers on four relays and an outage of 2 s, the handshakes beyond th
 
 Ten real calls lost 32 frames in the 44th restart. One had moved to a transit, and its reporter then linked to the source's relay. The source proposed that direct path, and at once a standby at the reporter's old relay.
 The second proposal arrived first, which replaced the transit's bridge and voided the first one for 0.9 s. A source now proposes standbys only once its path is bridged, and the end of a transit is a planned move.
-A reporter also returns to its zone after a false silence, as a source did. The real calls were not run again.
+A reporter also returns to its zone after a false silence, as a source did.
+
+The real calls then lost nothing in 146, 116 and 119 restarts, and 12 frames in the 73rd of another run. A run on a machine with a load average of 130 lost 127 in 35, and kept no logs.
+The 12 were of a transit whose far relay drained before the reporter had reached another. The source's relay ended the bridge at once, and the source, whose link stayed, repeated nothing.
+Of 400 simulated transit calls with video, each under 20 restarts of the reporter's three relays:
+
+| Change | Calls that lost frames | Frames |
+| --- | --- | --- |
+| None | 8 | 336 |
+| (1) The transit keeps a draining relay until another has the reporter | 9 of 200 | 459 |
+| (2) The source takes the end of a transit's bridge for a planned move | 3 of 200 | 523 |
+| 1 and 2 | 4 | 224 |
+| 2, and (3) the relay holds none of that source's bundles, which would overtake the replay | 3 | 557 |
+| All three, chosen | 3 | 98 |
+
+Scanning for the reporter during the drain changed nothing. In the one remaining case that was traced, the call stayed at the draining relay for all 4 s.

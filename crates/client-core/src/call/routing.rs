@@ -137,7 +137,10 @@ impl CallNode {
             }
             (_, Message::Bridged) => path.is_bridged = true,
             (role, Message::Unbridged) => {
-                path.is_bridged = false;
+                // The relay changes the far end of its transit, and has discarded the frames on their way.
+                if std::mem::take(&mut path.is_bridged) && is_current && path.presence == Presence::Transit {
+                    self.sender.plan_move(now.instant);
+                }
                 if matches!(role, Role::Listener) {
                     path.presence = Presence::Absent;
                 }

@@ -190,12 +190,10 @@ fn distant_reporter_loses_no_frame_in_a_failover() {
     }
 }
 
-/// Drains the relay of a video call 20 times, each time 0.3 to 1 s after the call has moved. Returns the missing frames.
-fn count_video_call_losses(seed: u64) -> u64 {
-    let mut entropy = Entropy::from_seed(seed);
-    let mut network = Network::new(5, seed);
-    network.add_caller(LinkProfile { rtt_ms: 80.0, jitter_ms: (seed % 3 * 4) as f64, ..LinkProfile::default() });
-    network.run_for(3000);
+/// Drains a relay of a video call 20 times, each time 0.3 to 1 s after the call has moved. `select_relay` returns its index
+/// for a random number. Returns the missing frames.
+fn count_video_call_losses(mut network: Network, seed: u64, select_relay: fn(&Network, usize) -> usize) -> u64 {
+    let (mut entropy, mut choices) = (Entropy::from_seed(seed), Entropy::from_seed(!seed));
     let (mut next_drain_ms, mut drain_count) = (4000, 0);
     for time_ms in (0..).step_by(20) {
         let is_keyframe = time_ms % 2000 == 0;
@@ -217,7 +215,7 @@ fn count_video_call_losses(seed: u64) -> u64 {
                 break;
             }
             drain_count += 1;
-            let index = find_relay_index(&network, CALLER);
+            let index = select_relay(&network, choices.generate_u64() as usize);
             network.relays[index].node.node_mut().start_drain(network.now);
         }
     }
@@ -228,7 +226,22 @@ fn count_video_call_losses(seed: u64) -> u64 {
 
 #[test]
 fn video_call_loses_no_frame_if_its_new_relay_drains_too() {
-    let missing_counts = Vec::from_iter((0..24).map(count_video_call_losses));
+    let missing_counts = Vec::from_iter((0..24).map(|seed| {
+        let mut network = Network::new(5, seed);
+        network.add_caller(LinkProfile { rtt_ms: 80.0, jitter_ms: (seed % 3 * 4) as f64, ..LinkProfile::default() });
+        network.run_for(3000);
+        count_video_call_losses(network, seed, |network, _| find_relay_index(network, CALLER))
+    }));
+    assert!(missing_counts.iter().all(|count| *count == 0), "missing frames by seed: {missing_counts:?}");
+}
+
+#[test]
+fn transit_video_call_loses_no_frame_in_a_rolling_restart_of_the_relays_of_the_reporter() {
+    let missing_counts = Vec::from_iter((0..12).map(|seed| {
+        count_video_call_losses(create_transit_call(seed, 80.0), seed, |network, number| {
+            network.relays.iter().position(|relay| relay.address == network.ranking[number % 3]).unwrap()
+        })
+    }));
     assert!(missing_counts.iter().all(|count| *count == 0), "missing frames by seed: {missing_counts:?}");
 }
 

@@ -101,6 +101,8 @@ impl Direction {
 pub struct Bridges {
     directions: Vec<Direction>,
     early_bundles: VecDeque<EarlyBundle>,
+    /// The source of the latest transit that has ended, and until when none of its bundles is held.
+    replaying_source: Option<(LinkId, Instant)>,
 }
 
 impl Bridges {
@@ -161,6 +163,15 @@ impl Bridges {
         }
     }
 
+    /// Ends the bridge of the transit `link`. Its source repeats the unconfirmed frames at its next bridge, and a held bundle
+    /// would overtake those.
+    pub fn remove_transit(&mut self, context: &mut Context<'_>, link: LinkId) {
+        if let Some(source) = self.find_direction(link).map(|direction| direction.receiver) {
+            self.replaying_source = Some((source, context.now.instant + MAX_EARLY_AGE));
+        }
+        self.remove(context, link);
+    }
+
     /// Records the `rate` that the relay at `link` has reported for the rest of the path.
     pub fn set_onward_rate(&mut self, link: LinkId, rate: u32) {
         if let Some(direction) = self.directions.iter_mut().find(|direction| direction.receiver == link) {
@@ -189,6 +200,9 @@ impl Bridges {
     }
 
     fn hold_bundle(&mut self, context: &mut Context<'_>, sender: LinkId, bytes: &[u8]) {
+        if self.replaying_source.is_some_and(|(source, end)| source == sender && context.now.instant < end) {
+            return context.count_drop("bundle_without_bridge");
+        }
         // A copy does not keep the rest of its batch in memory.
         let bytes = Bytes::copy_from_slice(bytes);
         self.early_bundles.push_back(EarlyBundle { sender, arrival: context.now.instant, bytes });

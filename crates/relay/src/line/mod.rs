@@ -266,7 +266,7 @@ impl Line {
         let previous_link = transit.current();
         transit.advance(context);
         if let Some(link) = previous_link.filter(|link| transit.current() != Some(*link)) {
-            self.bridges.remove(context, link);
+            self.bridges.remove_transit(context, link);
         }
         let is_bridged = transit.current().is_some_and(|link| self.bridges.contains(link));
         let is_needed = !self.has_reporter && !self.sources.is_empty() && !transit.is_idle(context.now.instant);

@@ -113,7 +113,11 @@ impl Transit {
         }
         let mut usable_links = self.selector.get_healthy_links(now, context.endpoint);
         usable_links.retain(|link| self.present_links.contains(link));
-        self.current = self.current.filter(|link| usable_links.contains(link)).or(usable_links.first().copied());
+        // A draining relay still serves, and the reporter may not have reached its successor yet.
+        let is_draining = |link: &LinkId| self.selector.get_drain_time(*link).is_some();
+        let draining_link = self.current.filter(|link| is_draining(link) && self.present_links.contains(link));
+        self.current =
+            self.current.filter(|link| usable_links.contains(link)).or(usable_links.first().copied()).or(draining_link);
         self.selector.pin(self.current);
         if self.current.is_some() {
             self.scan.reset_pass(context);
