@@ -124,6 +124,7 @@ Language models wrote these reviews. None is an outside audit.
 | Entry | Subject |
 | --- | --- |
 | [review-promises](review-promises.md) | The promises against recorded runs |
+| [promise-check](promise-check.md) | The promises of 0.4.0 against real commands and browsers |
 | [review-cryptography](review-cryptography.md) | The cryptography |
 | [review-cryptography-2](review-cryptography-2.md) | The cryptography, parsers and tests of version 2 |
 | [review-cryptography-3](review-cryptography-3.md) | Clock rates, batched signatures, call probes, the gateway's loop and the changed tests |
