@@ -10,7 +10,8 @@
 | How is a running broadcast noticed? | The page starts as a standby, and asks after 2.5 s | A relay's greeting is not authenticated, and says nothing about a paused publisher. A wrong guess only shows the question while the standby goes live anyway |
 | After it has the channel | It stops being a standby | A superseded standby would go on air again when the other ends, with nobody at the camera |
 | After a reload | It stores its incarnation's number, and replaces exactly that one at once | Waiting for the roster's 1 s of silence takes half of the 2 s. An unconditional takeover would end a colleague's broadcast |
-| The passphrase after a reload | It is asked again, and its button goes live | What outlasts a crash is on the disk, so a true single click would store the credential without its passphrase |
+| The passphrase after a reload | A service worker holds the unlocked credential in memory, for 30 s after the last second of a broadcast | Browsers write `sessionStorage` and `window.name` to the disk, and a shared worker ends with its last tab. Only the disk outlasts a crash of the browser, so one click after that would store the credential without its passphrase |
+| When is a question received? | Once the page has stored it. Until then it stays at its distributor | A receipt at the arrival lost up to 100 questions behind a full list at a reload |
 | Where is a guest gated? | In the worker, before the decoder, by the guest's own timestamp | A gain in the audio graph would open on a jitter buffer that still holds speech from off air |
 | Does the editor hear a guest who is off air? | Not while live | Echo cancellation attenuates the speaker and does not remove it |
 | Mix-minus | Two captures: the microphone for the guest, and the microphone with the playout for the audience | |
@@ -37,6 +38,14 @@ as lost, and left for the standby, whose idle link looked better. Calls had the 
 Reading the further sessions would not do: each challenge then gets a response, which is challenged again unless it takes the main session. Delaying every
 challenge by a packet would slow each real change of address. So the relay changes its rule only after four addresses that never answered.
 
+### The start, and the third rendition
+
+Five traced runs of 25 s gave 722 to 1,120 kbit/s, with up to 2.6% frozen. In the two slow runs that were read, the link's first report had one spread train, and its
+rate was 40 or 65 kB/s for 300 ms. `Bitrate` remembers its lowest rate for 30 s, so the encoders fell to 160 or 230 kbit/s for 15 s or more. A higher rate within the first 2 s
+now refutes such a rate. Forgetting all rates of those 2 s made the estimate overshoot a token bucket.
+
+The freezes followed the third rendition. With repair, 1.8 Mbit/s of media took 3.8 of the 5 Mbit/s, and arrivals paused for up to 0.7 s. From 10% loss on, the studio now stays at two.
+
 ## Firefox
 
 Its H.264 encoder, on Linux with Firefox 153, ignores `bitrate` in every `bitrateMode` and `latencyMode`. The same moving picture at 320 × 180 gave 165 kbit/s at a
@@ -54,9 +63,16 @@ because the link cannot tell the browser's drops from the path's random loss, an
 
 A studio in Firefox went from 70 to 81% frozen, in three quiet runs, to 36% in one loaded run. RTP as a carrier was still not built.
 
+**That explanation was incomplete.** Firefox uses the system's libx264 with `rc_lookahead=40`, whatever `latencyMode`, `contentHint` or the profile says. So its video was 1.4 s behind
+the sound, and was shown on arrival without a buffer. A change of size flushed 40 pictures at once, and then gave none for up to 3 s. A flush after each picture makes
+each a keyframe. Its VP8 has no delay, so a call's page that sees eight pictures without an output asks the other party for VP8. A command does not answer, since MPEG-TS has no VP8.
+
+Plain VP8 was 31 and 74% frozen. It spends the bits of skipped pictures on the next, which makes further ones skip, and starts each new bitrate with a keyframe of 27 kB. So it gets
+timestamps without gaps, and four bitrates. Its first keyframe also stalled the audio for 1.5 s on one session, so a page with video opens the others at once.
+
 ## Results
 
-On 32 quiet cores with release builds, 20 s each, before Firefox had 24 sessions:
+[browser.md](../docs/browser.md) has today's figures. On 32 quiet cores with release builds, 20 s each, before Firefox had 24 sessions and before the changes to the start:
 
 | | Three runs |
 | --- | --- |
