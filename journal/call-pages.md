@@ -39,7 +39,8 @@ That seemed to need no change of the relay, but the page [counted each challenge
 259 kbit/s, with no late audio and no freeze.
 
 RTP as a carrier was not built or measured here. A probe without the link protocol delivered 1,500 kbit/s through it from both browsers, against 1,500 and 610
-through four sessions. It needs ICE and DTLS in the relay, and remains the likely way to Firefox's video.
+through four sessions. It needs ICE and DTLS in the relay, and was not built: several sessions [meet the bounds](../docs/browser.md) in both browsers, once Firefox's encoder
+is [worked around](studio.md#firefox). On a starved CPU they do not: Firefox was then 11 to 100% frozen.
 
 ## Keyframes
 

@@ -83,7 +83,7 @@ The sweep has 180 simulated calls, with outages of 2.7 to 4.5 s and 2 ms of jitt
 
 Real calls still took up to 1.8 s (7 of 36 took 1 s or more). The SDK changes its port 1.5 s into an outage, which the simulation lacked: the relay sent its
 backlog to the closed port, and the challenge of the new one waited behind that. The link now counts as silent until the new port is validated, and then gives up the
-audio of the outage. With that change of port, the slowest simulated call took 500 ms.
+audio of the outage. With that change of port, the slowest simulated call took 500 ms. Of 18 real calls on a saturated machine, 17 took at most 0.4 s and one 1.2 s.
 
 No gain: fewer copies of pings, limiting the answers to media requests, staying on the path for 600 ms, leaving a path at `Unbridged`, and a backoff of the
 reporter's moves (2.2 s at worst). A probe timer that waits for the transmission helped the sweep at first, but delayed the video after a dip to 60 kbit/s, and was removed.
