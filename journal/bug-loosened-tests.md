@@ -66,3 +66,24 @@ the testbed's verdict. Most are new signatures, or expected failures that now pa
 
 `2e820bd4` made `calls_leave_an_altering_relay_at_once_and_do_not_return` an expected failure, with a row among the known issues. Its seeds and bounds are unchanged,
 and it passes again since `e6d3e30c`.
+
+## From `bc77adf5` to the release
+
+A model that wrote none of the changes read each changed line of an existing test or scenario, commit by commit.
+
+| Change | Now | Result |
+| --- | --- | --- |
+| `eb0204ec`: damage no longer fails a file of MPEG-TS, only a skipped picture does | The former test was wrong only for joined segments | **A loss with exit code 0.** With its middle third zeroed, a file of audio delivered 331 of 501 frames, and one of intra pictures 201 of 300. See [input faults](bug-open-input-faults.md) |
+| `a2cb64cb`: `million-listeners` allows a join 4,000 ms, for 3,000, since its publisher now restarts | 3,000 ms again. The longer bound applied to every join, and a restart of 1 s leaves room within 3 s | Not decided by it: [the run](million-listeners.md#with-key-distributors) missed both bounds |
+| `e6d3e30c`: half of a test's seeds use a shorter poll interval | Every seed runs with both | Passes |
+| `a2cdca13`: the send interval must settle with 2,000 links, for 3,000, which avoids the range in which the new target rises | Both loads, with the same bounds | Passes |
+
+Kept:
+
+| Change | Why |
+| --- | --- |
+| `2b888c88`: a viewer's fallback sessions may last 14 and 15 s longer | That is the new, documented rule. The return to the best distributor and the limit of three devices are still asserted at the former times |
+| `7bab5687`: test data no longer replaces a silent publisher within 1.3 s, and a signal fails an undeclared pipe | Both former expectations were the bugs. The 1.3 s now apply after the broadcast's end |
+| `4131ab28`: a publisher confirms no question that its application has not taken, for 100 | The former test required confirming questions that a reload lost. All 130 must still arrive |
+| `067ed891` and `1aaf9395`: the tests' pages pad their datagrams, and their thread reports withheld video | The real ones do. No bound changed |
+| `e9fc40c1`: an expected failure searches 200 seeds, for 40 | It found no miss in the first 40 any more |

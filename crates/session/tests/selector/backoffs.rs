@@ -224,14 +224,14 @@ fn stall_crowded_relays(seed: u64, zone_size: usize, stalled_count: usize, poll_
 
 #[test]
 fn viewer_of_crowded_relays_starts_one_handshake_in_the_first_1500_ms_of_a_stall() {
-    for seed in SEEDS {
-        let mut network = stall_crowded_relays(seed, 10, 10, if seed % 2 == 0 { 400 } else { u16::MAX });
+    for (seed, poll_interval_ms) in SEEDS.flat_map(|seed| [(seed, 400), (seed, u16::MAX)]) {
+        let mut network = stall_crowded_relays(seed, 10, 10, poll_interval_ms);
         let initial_count = network.attempted_links.len();
         let counts = [1500, 1700].map(|duration_ms| {
             network.run_for_ms(duration_ms);
             network.attempted_links.len() - initial_count
         });
-        assert_eq!(counts, [1, 3], "seed {seed}");
+        assert_eq!(counts, [1, 3], "seed {seed}, poll_interval_ms = {poll_interval_ms}");
     }
 }
 

@@ -134,9 +134,12 @@ mod tests {
 
     #[test]
     fn interval_settles_at_the_target_utilization_without_oscillation() {
-        let intervals_s = simulate_worker(2000, 10e-6, 0.3);
-        let expected_s = 2000.0 * 10e-6 / (TARGET_UTILIZATIONS[0] - 0.3);
-        assert!(intervals_s.iter().all(|interval_s| *interval_s < expected_s * 1.15), "{intervals_s:?}");
-        assert!(intervals_s[12..].iter().all(|interval_s| (interval_s / expected_s - 1.0).abs() < 0.02));
+        // The second interval is 64 ms, where the target rises.
+        for (link_count, target_utilization) in [(2000, TARGET_UTILIZATIONS[0]), (3000, 0.768)] {
+            let intervals_s = simulate_worker(link_count, 10e-6, 0.3);
+            let expected_s = link_count as f64 * 10e-6 / (target_utilization - 0.3);
+            assert!(intervals_s.iter().all(|interval_s| *interval_s < expected_s * 1.15), "{intervals_s:?}");
+            assert!(intervals_s[12..].iter().all(|interval_s| (interval_s / expected_s - 1.0).abs() < 0.02));
+        }
     }
 }
