@@ -9,7 +9,7 @@ if [[ -z ${CASE_DIRECTORY:-} ]]; then
     export CASE_DIRECTORY
     trap 'rm -rf "$CASE_DIRECTORY"' EXIT
     ((EUID == 0)) && user_flags=() || user_flags=(--map-root-user)
-    timeout -s KILL 300 unshare "${user_flags[@]}" --net --mount --pid --fork --kill-child \
+    timeout -s KILL "${CASE_TIMEOUT_S:-300}" unshare "${user_flags[@]}" --net --mount --pid --fork --kill-child \
         --mount-proc bash "$(realpath "$0")" "$binary" "${@:2}"
     exit
 fi
@@ -171,10 +171,10 @@ block_udp() {
     done
 }
 
-# add_distant_host HOST INDEX ROUND_TRIP_MS: connects HOST as 10.0.INDEX.2 through two TUN devices that delay all packets.
+# add_distant_host HOST INDEX ROUND_TRIP_MS [LOSS_PERCENT [TAMPER_PERCENT]]: connects HOST as 10.0.INDEX.2 through delay_link.
 add_distant_host() {
     ip netns add "rep-$1"
-    python3 -m delay_link "$2" "$3" > "delay-$2.log" 2>&1 &
+    python3 -m delay_link "${@:2}" > "delay-$2.log" 2>&1 &
     disown
     wait_for_line "delay-$2.log" ready || abort_setup "$(tail -1 "delay-$2.log")"
     ip link set "port$2" netns rep-router
