@@ -271,7 +271,8 @@ async fn web_transport_carries_the_base_datagram_length() {
 async fn web_transport_sessions_are_separate_and_end_with_their_client_or_the_gateway() {
     let fixture = Fixture::start(Limits::DEFAULT).await;
     let mut clients = Vec::new();
-    for index in 0..20 {
+    // A leading zero would be padding.
+    for index in 1..=20 {
         let client = fixture.connect_web_transport().await.unwrap();
         client.send_datagram([index]).unwrap();
         let (datagram, session_address) = fixture.receive_at_node().await;
