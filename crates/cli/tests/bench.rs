@@ -82,6 +82,27 @@ fn the_counters_of_a_killed_relay_are_reported() {
     run_bench(directory.path(), "scenario.toml", 0);
 }
 
+/// Checks that the summary of `trace.jsonl` has the requests of `SMALL_SCENARIO`, with their stages and CPU time.
+fn check_trace_summary(directory: &Path) {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/summarize-trace.py");
+    let output = Command::new(script).arg(directory.join("trace.jsonl")).output().unwrap();
+    let summary = String::from_utf8(output.stdout.clone()).unwrap();
+    check_exit_code(output, 0);
+    let list_rows = |name: &str| -> Vec<Vec<f64>> {
+        let rows = summary.lines().filter_map(|line| line.strip_prefix(&format!("| {name} |")));
+        rows.map(|row| row.split('|').filter_map(|cell| cell.trim().parse().ok()).collect()).collect()
+    };
+    let [times, cpu, ..] = &list_rows("ramp: joins")[..] else { panic!("{summary}") };
+    assert_eq!((times[1], times[5]), (2.0, 10.0), "machines and requests in {summary}");
+    assert!(cpu[..8].iter().sum::<f64>() > 50.0, "{summary}");
+    assert_eq!(list_rows("remove 2 viewers from news: removals")[0][5], 2.0, "{summary}");
+    // Native viewers have no QUIC handshake, and an audio stream has no keyframe.
+    let [_, _, quic_ms, _, _, admission_ms, _, _, keyframe_ms] = list_rows("ramp: joins, fastest 90%")[0][..] else {
+        panic!("{summary}")
+    };
+    assert!(quic_ms == 0.0 && admission_ms > 0.0 && keyframe_ms == 0.0, "{summary}");
+}
+
 #[test]
 fn shards_merge_into_one_verdict() {
     let directory = create_directory(SMALL_SCENARIO);
@@ -97,7 +118,8 @@ fn shards_merge_into_one_verdict() {
     for shard in shards {
         check_exit_code(shard.wait_with_output().unwrap(), 0);
     }
-    run_bench(directory, "merge 0.record 1.record --report report.json", 0);
+    run_bench(directory, "merge 0.record 1.record --report report.json --trace trace.jsonl", 0);
+    check_trace_summary(directory);
     let report = read_report(directory);
     assert_eq!(report["removal"]["lockout_ms"]["count"], 2);
     assert!(report["clock_error_ms"].as_f64() > Some(0.0));

@@ -59,7 +59,9 @@ fn map_port(ports: &[[u16; 2]], index: usize, mut address: SocketAddr) -> Socket
 
 impl Node for Page {
     fn handle_datagram(&mut self, now: Now, source: SocketAddr, datagram: &mut [u8]) {
-        self.browser.handle_packets(&mut self.node, now, map_port(&self.ports, 1, source), datagram);
+        self.browser.handle_packets(now.instant, map_port(&self.ports, 1, source), datagram, |source, datagram| {
+            self.node.handle_datagram(now, source, datagram)
+        });
     }
 
     fn advance(&mut self, now: Now, outbox: &mut Outbox) {

@@ -10,12 +10,14 @@ use blindrelay_proto::{Counters, Entropy, Instant, Now, Outbox, Track};
 use super::emulated_host::Links;
 use super::exemptions::{ExemptionCache, Route};
 use super::faults::FaultTable;
+use super::milestones::PlaybackMilestones;
 use super::signature_cache::SharedSignatureCache;
 use super::{Context, Credentials, Progress};
 use crate::media::{MediaPool, MediaSource, create_grid};
 use crate::plan::{Member, Plan};
 use crate::record::{
-    CaptureGrid, Payload, ReceiverInfo, ReceiverRecorder, ReceiverRole, Recorder, RunTime, TransferChecker, ViewerKeys,
+    CaptureGrid, Milestone, Payload, ReceiverInfo, ReceiverRecorder, ReceiverRole, Recorder, RunTime, TransferChecker,
+    ViewerKeys,
 };
 use crate::scenario::MediaProfile;
 
@@ -131,6 +133,7 @@ pub struct Sink {
     source_id: u32,
     grid: CaptureGrid,
     route: Route,
+    playback: PlaybackMilestones,
 }
 
 impl Sink {
@@ -154,6 +157,24 @@ impl Sink {
             source_id,
             grid,
             route: Route::new(member, sender, profile),
+            playback: PlaybackMilestones::default(),
+        }
+    }
+
+    pub fn record_milestone(&mut self, time: RunTime, milestone: Milestone) {
+        self.playback.milestones.push((time, milestone));
+    }
+
+    pub fn take_milestones(&mut self) -> Vec<(RunTime, Milestone)> {
+        std::mem::take(&mut self.playback.milestones)
+    }
+
+    /// See [`ReceiverRecorder::record_arrivals`].
+    pub fn record_arrivals(&mut self, time: RunTime) {
+        let earlier_count = self.recorder.arrival_count();
+        self.recorder.record_arrivals(time);
+        if self.recorder.arrival_count() > earlier_count {
+            self.playback.record_arrival(time);
         }
     }
 
@@ -178,12 +199,14 @@ impl Sink {
             payload = Payload::Corrupt;
         }
         self.recorder.record_frame(&mut shared.recorder, time, received, payload);
+        self.playback.record_frame(time);
         shared.progress.frame_count += 1;
     }
 
     pub fn record_relay(&mut self, shared: &mut Shared, time: RunTime, address: SocketAddr) {
         if let Some(index) = shared.context.deployment.topology.find_relay(address) {
             self.recorder.record_relay(&mut shared.recorder, time, index);
+            self.record_milestone(time, Milestone::Relay(index));
         }
     }
 

@@ -15,8 +15,10 @@ use rand::RngExt;
 
 use super::browser::Browser;
 use super::faults::{FaultTable, OTHER_SERVER};
+use super::milestones::TrafficMilestones;
 use super::{Clocks, Context};
 use crate::plan::{Member, create_generator};
+use crate::record::{ClientTrace, Milestone, RunTime};
 
 struct Clocked<N> {
     node: N,
@@ -26,6 +28,8 @@ struct Clocked<N> {
     clocks: Option<Arc<dyn Clocks>>,
     /// Whether a datagram has reached the node since it last advanced.
     has_input: bool,
+    /// Only viewers and call parties have them.
+    milestones: Option<TrafficMilestones>,
 }
 
 impl<N> Clocked<N> {
@@ -37,19 +41,26 @@ impl<N> Clocked<N> {
 impl<N: Node> Node for Clocked<N> {
     fn handle_datagram(&mut self, now: Now, source: SocketAddr, datagram: &mut [u8]) {
         self.has_input = true;
-        let now = self.get_local_now(now);
+        let local_now = self.get_local_now(now);
+        let mut handle_datagram = |source, datagram: &mut [u8]| {
+            self.milestones.iter_mut().for_each(|milestones| milestones.record_receipt(now.instant, source));
+            self.node.handle_datagram(local_now, source, datagram);
+        };
         match &mut self.browser {
-            Some(browser) => browser.handle_packets(&mut self.node, now, source, datagram),
-            None => self.node.handle_datagram(now, source, datagram),
+            Some(browser) => browser.handle_packets(local_now.instant, source, datagram, handle_datagram),
+            None => handle_datagram(source, datagram),
         }
     }
 
     fn advance(&mut self, now: Now, outbox: &mut Outbox) {
         self.has_input = false;
-        let now = self.get_local_now(now);
-        self.node.advance(now, outbox);
+        let local_now = self.get_local_now(now);
+        self.node.advance(local_now, outbox);
+        let Some(milestones) = &mut self.milestones else { return };
+        outbox.iter().for_each(|transmit| milestones.record_send(now.instant, transmit.destination));
         if let Some(browser) = &mut self.browser {
-            browser.route_outbox(&self.node, now.instant, outbox);
+            browser.route_outbox(&self.node, local_now.instant, outbox);
+            browser.take_opened_gateways().for_each(|address| milestones.record_tunnel(now.instant, address));
         }
     }
 
@@ -90,7 +101,17 @@ impl<N: Node> EmulatedHost<N> {
         let clocks = context.clocks.clone();
         let node = create_node(context.get_local_now(member, now));
         let seed = create_generator(context.plan.scenario.seed, &format!("links of {member}"), seed_index).random();
-        Self(Impaired::new(Clocked { node, browser: None, member, clocks, has_input: false }, seed))
+        let is_receiver = matches!(member, Member::Viewer(_) | Member::Caller(_) | Member::Listener(_));
+        let milestones = is_receiver.then(TrafficMilestones::default);
+        Self(Impaired::new(Clocked { node, browser: None, member, clocks, has_input: false, milestones }, seed))
+    }
+
+    /// Returns the trace with the milestones of the host's traffic and the client's other `milestones`.
+    pub fn create_trace(&self, context: &Context, mut milestones: Vec<(RunTime, Milestone)>) -> ClientTrace {
+        let clocked = self.0.node();
+        milestones.extend(clocked.milestones.iter().flat_map(|traffic| traffic.list_milestones(context)));
+        milestones.sort_by_key(|(time, _)| *time);
+        ClientTrace { member: clocked.member, milestones }
     }
 
     pub fn set_browser(&mut self, browser: Option<Box<Browser<N>>>) {

@@ -12,6 +12,7 @@ mod emulated_host;
 mod exemptions;
 mod faults;
 mod generator;
+mod milestones;
 mod party;
 mod publisher;
 mod server;

@@ -17,7 +17,7 @@ use super::{Context, Progress};
 use crate::live_input::LiveInput;
 use crate::media::{MediaSource, get_max_audio_length, number_renditions};
 use crate::plan::Member;
-use crate::record::{RunTime, SenderInfo, SenderRecorder};
+use crate::record::{Milestone, RunTime, SenderInfo, SenderRecorder};
 
 /// A listener starts this long before its caller, so that it is waiting on its relays.
 pub const LISTENER_LEAD: Duration = Duration::from_secs(2);
@@ -133,7 +133,7 @@ impl Client for Party {
         }
         self.host.advance_node(now, outbox);
         self.recorder.record_output(&mut shared.recorder, time);
-        self.sink.recorder.record_arrivals(time);
+        self.sink.record_arrivals(time);
         while let Some(event) = self.host.node_mut().poll_event() {
             match event {
                 CallEvent::Frame(received) => self.sink.record_frame(shared, time, &received),
@@ -145,6 +145,9 @@ impl Client for Party {
                 }
                 CallEvent::State(state) => {
                     self.is_connected = matches!(state, CallState::Connected { .. });
+                    if self.is_connected {
+                        self.sink.record_milestone(time, Milestone::Admission);
+                    }
                     if matches!(state, CallState::Ended(_)) {
                         self.data_source.ended_call_count += 1;
                         self.sink.transfer_checker.record_call_end();
@@ -170,10 +173,11 @@ impl Client for Party {
         progress.call_count += u64::from(self.is_caller && self.is_connected);
     }
 
-    fn finish(self: Box<Self>, shared: &mut Shared, now: Now, exit: Exit) {
+    fn finish(mut self: Box<Self>, shared: &mut Shared, now: Now, exit: Exit) {
         shared.add_counters("call", &self.host.node().counters());
         shared.add_counters("call", &self.live_input.counters);
         shared.add_counters("call", &self.host.get_browser_counters());
+        shared.recorder.record.client_traces.push(self.host.create_trace(&shared.context, self.sink.take_milestones()));
         self.sink.finish(shared, shared.context.get_run_time(now), exit);
     }
 }

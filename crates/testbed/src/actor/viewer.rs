@@ -6,14 +6,14 @@ use blindrelay_client::node::audience::{MAX_TEXT_CHARACTERS, QuestionState};
 use blindrelay_client::node::driver::Shutdown;
 use blindrelay_client::node::{RelayFault, TrustHolder, ViewerConfig, ViewerEnd, ViewerEvent, ViewerNode, ViewerState};
 use blindrelay_proto::time::find_earliest;
-use blindrelay_proto::{Instant, Now, Outbox};
+use blindrelay_proto::{DistributorId, Incarnation, Instant, Now, Outbox};
 
 use super::browser::Browser;
 use super::client::{Activity, Client, Exit, Shared, Sink};
 use super::emulated_host::{EmulatedHost, Links};
 use super::{Context, Progress};
 use crate::plan::{Departure, Member};
-use crate::record::{Rejoin, ViewerKeys};
+use crate::record::{Milestone, Rejoin, RunTime, ViewerKeys};
 
 /// How long a removed viewer tries to return.
 const REJOIN_TIMEOUT: Duration = Duration::from_secs(3);
@@ -59,6 +59,10 @@ pub struct Viewer {
     /// When it asks, unless it has. It waits until it knows that questions are accepted.
     question_time: Option<Instant>,
     question_state: Option<QuestionState>,
+    /// The incarnation that the viewer follows.
+    incarnation: Option<Incarnation>,
+    /// The incarnation number of its newest key, and its external distributor.
+    key_source: Option<(u64, Option<DistributorId>)>,
 }
 
 impl Viewer {
@@ -79,7 +83,30 @@ impl Viewer {
         node.receiver_mut().set_key_log(keys.create_log());
         let phase = Phase::Watching(plan.departure.map(|(time, departure)| (context.origin + time, departure)));
         let question_time = context.plan.get_question_time(stream).map(|time| context.origin + time);
-        Self { host, sink, index, phase, state: ViewerState::Connecting, keys, question_time, question_state: None }
+        Self {
+            host,
+            sink,
+            index,
+            phase,
+            state: ViewerState::Connecting,
+            keys,
+            question_time,
+            question_state: None,
+            incarnation: None,
+            key_source: None,
+        }
+    }
+
+    fn record_key_milestones(&mut self, time: RunTime) {
+        let receiver = self.host.node_mut().receiver_mut();
+        let incarnation = receiver.get_incarnation();
+        if std::mem::replace(&mut self.incarnation, incarnation) != incarnation {
+            self.sink.record_milestone(time, Milestone::Announcement);
+        }
+        let key_source = receiver.get_newest_key().map(|key| (key.incarnation, receiver.get_distributor()));
+        if std::mem::replace(&mut self.key_source, key_source) != key_source && key_source.is_some() {
+            self.sink.record_milestone(time, Milestone::Admission);
+        }
     }
 
     fn get_question_time(&self) -> Option<Instant> {
@@ -126,7 +153,8 @@ impl Client for Viewer {
             let _ = self.host.node_mut().ask_question(local_now, &"?".repeat(MAX_TEXT_CHARACTERS));
         }
         self.host.advance_node(now, outbox);
-        self.sink.recorder.record_arrivals(time);
+        self.sink.record_arrivals(time);
+        self.record_key_milestones(time);
         while let Some(event) = self.host.node_mut().poll_event() {
             match event {
                 ViewerEvent::Frame(received) => self.sink.record_frame(shared, time, &received),
@@ -160,7 +188,7 @@ impl Client for Viewer {
         }
     }
 
-    fn finish(self: Box<Self>, shared: &mut Shared, now: Now, exit: Exit) {
+    fn finish(mut self: Box<Self>, shared: &mut Shared, now: Now, exit: Exit) {
         let mut counters = self.host.node().counters();
         counters.merge(&self.host.get_browser_counters());
         // A schedule has an upper bound on this counter, and `[expect]` fails for a field that is not reported.
@@ -183,6 +211,7 @@ impl Client for Viewer {
         shared.add_counters("viewer", &counters);
         self.sink.recorder.record_competing_flows(&mut shared.recorder, self.host.get_competing_stats());
         let position = self.sink.recorder.get_newest_position();
+        shared.recorder.record.client_traces.push(self.host.create_trace(&shared.context, self.sink.take_milestones()));
         self.sink.finish(shared, shared.context.get_run_time(now), exit);
         self.keys.record_secrets(&mut shared.recorder);
         if self.phase == Phase::Removed {

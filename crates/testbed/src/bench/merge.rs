@@ -1,6 +1,8 @@
 //! The record file of one shard, and the merge of all shards' files into one report.
 
 use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
@@ -8,6 +10,7 @@ use blindrelay_proto::codec;
 use serde::{Deserialize, Serialize};
 
 use super::settings::Workload;
+use super::trace::write_shard_trace;
 use crate::record::Record;
 use crate::report::{OutputArgs, Report};
 
@@ -21,13 +24,16 @@ pub struct MergeArgs {
     /// Judge the run without the shards whose record is missing, as after the loss of a machine
     #[arg(long)]
     pub allow_missing: bool,
+    /// Write each client's waits and each machine's CPU time, for scripts/summarize-trace.py
+    #[arg(long, value_name = "TRACE.jsonl")]
+    pub trace: Option<PathBuf>,
     /// Where the report goes.
     #[command(flatten)]
     pub output: OutputArgs,
 }
 
 /// The format version of a [`ShardRecord`].
-pub const SHARD_RECORD_VERSION: u8 = 4;
+pub const SHARD_RECORD_VERSION: u8 = 5;
 
 /// What the records of one run have in common.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -62,6 +68,8 @@ impl ShardRecord {
 /// Merges the records of `arguments` and judges the run.
 pub fn merge_records(arguments: &MergeArgs) -> anyhow::Result<Report> {
     let (mut run, mut merged, mut shard_indices) = (None, Record::default(), BTreeSet::new());
+    let create_file = |path: &Path| File::create(path).with_context(|| format!("cannot write {path:?}"));
+    let mut trace_writer = arguments.trace.as_deref().map(create_file).transpose()?.map(BufWriter::new);
     for path in &arguments.records {
         let shard = ShardRecord::load(path)?;
         ensure!(
@@ -70,6 +78,11 @@ pub fn merge_records(arguments: &MergeArgs) -> anyhow::Result<Report> {
             arguments.records[0]
         );
         ensure!(shard_indices.insert(shard.shard_index), "{path:?} repeats shard {}", shard.shard_index);
+        if let Some(writer) = &mut trace_writer {
+            write_shard_trace(writer, &shard.run.workload.parse_scenario()?, &shard)
+                .and_then(|()| writer.flush())
+                .context("cannot write the file of --trace")?;
+        }
         merged.merge(shard.record);
     }
     let run = run.context("no record was given")?;

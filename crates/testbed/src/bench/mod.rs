@@ -6,6 +6,7 @@
 mod clock;
 mod evidence;
 mod generator_loop;
+mod machine;
 mod merge;
 mod pipe;
 mod placement;
@@ -13,6 +14,7 @@ mod process;
 mod progress;
 mod settings;
 mod supervisor;
+mod trace;
 mod worker;
 
 use std::path::PathBuf;
@@ -123,6 +125,8 @@ struct Options {
     relay_cpus: Vec<usize>,
     generator_count: Option<u32>,
     parent_directory: Option<PathBuf>,
+    /// Whether the supervisor samples the machine's counters, which only a saved record has a use for.
+    samples_machine: bool,
     /// Keeps concurrent local runs off this run's address.
     _reservation: Option<std::net::UdpSocket>,
 }
@@ -181,6 +185,7 @@ impl BenchArgs {
             relay_cpus: self.relay_cpus.clone(),
             generator_count: self.generators,
             parent_directory: self.keep_files.clone(),
+            samples_machine: self.record.is_some(),
             _reservation: reservation,
         })
     }

@@ -17,6 +17,7 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use super::Options;
 use super::clock::SharedClock;
 use super::evidence::{MemoryDumps, search_evidence};
+use super::machine::sample_machine;
 use super::pipe::{Instruction, Job, Status};
 use super::placement::create_processes;
 use super::process::{Condition, Process};
@@ -28,6 +29,7 @@ use crate::scenario::{Action, Disk};
 
 /// The longest that an exit of a child or an interrupt goes unnoticed.
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const MACHINE_SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
 const EXIT_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -171,6 +173,11 @@ impl Supervisor<'_> {
             // The audience is still at full size, and frames are no longer counted.
             if dumps.is_none() && time + TAIL_DURATION >= duration {
                 dumps = Some(MemoryDumps::start(&self.processes, self.fault_scheduler.faults()));
+            }
+            let last_sample = self.record.machine_samples.last();
+            let is_due = last_sample.is_none_or(|sample| RunTime::ZERO + time >= sample.time + MACHINE_SAMPLE_INTERVAL);
+            if is_due && self.options.samples_machine {
+                self.record.machine_samples.extend(sample_machine(RunTime::ZERO + self.get_elapsed(), &self.processes));
             }
             if time >= next_sample {
                 let candidates = [Duration::from_secs(time.as_secs() + 1), ramp_end, duration];

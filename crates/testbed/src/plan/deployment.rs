@@ -66,6 +66,12 @@ impl Topology {
         self.relays.iter().position(|relay| *relay == address).map(|index| index as u16)
     }
 
+    /// Returns the index of the relay whose gateway is at `address`.
+    pub fn find_gateway(&self, address: SocketAddr) -> Option<u16> {
+        let port = address.port().checked_sub(self.list_servers().count() as u16)?;
+        self.find_relay(SocketAddr::new(address.ip(), port))
+    }
+
     /// Returns the zone of relay, viewer or call number `index`.
     pub fn get_zone(&self, index: u32) -> Option<String> {
         (self.zone_count > 1).then(|| format!("zone-{}", index % self.zone_count))

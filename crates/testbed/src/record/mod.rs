@@ -16,6 +16,7 @@ mod receiver;
 mod schedule;
 #[cfg(test)]
 mod tests;
+mod trace;
 mod transfer;
 mod violations;
 mod waits;
@@ -36,6 +37,7 @@ pub use self::keys::*;
 pub use self::moves::Move;
 pub use self::receiver::{Payload, ReceiverInfo, ReceiverRecorder, ReceiverRole, Stamp};
 pub use self::schedule::*;
+pub use self::trace::{ClientTrace, CpuStates, MachineSample, Milestone, ProcessTimes};
 pub use self::transfer::TransferChecker;
 pub use self::violations::{Check, Outcome, Outcomes};
 pub use self::waits::{MAX_WAIT, Wait, WaitKind};
@@ -45,7 +47,7 @@ use crate::member::Member;
 pub type RunTime = blindrelay_proto::Instant;
 
 /// Starts each serialized delta.
-const FORMAT_VERSION: u8 = 3;
+const FORMAT_VERSION: u8 = 4;
 
 /// Returns the bytes that every payload of the run with `seed` contains. A relay process must never call this.
 pub fn compute_marker(seed: u64) -> [u8; 16] {
@@ -113,6 +115,10 @@ pub struct FaultRecord {
 /// The time that one receiver took to resume after an interruption.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Resumption {
+    /// The receiver.
+    pub member: Member,
+    /// When the interruption happened.
+    pub start: RunTime,
     /// The receiver's group.
     pub group: GroupId,
     /// What happened. A relay fault need not have affected this receiver.
@@ -225,6 +231,10 @@ pub struct Record {
     pub faults: Vec<FaultRecord>,
     /// Resource usage.
     pub samples: Vec<ProcessSample>,
+    /// The counters of this machine. Only those of one shard are comparable.
+    pub machine_samples: Vec<MachineSample>,
+    /// The milestones of each viewer and call party.
+    pub client_traces: Vec<ClientTrace>,
     /// Relay load.
     pub relay_samples: Vec<RelaySample>,
     /// The extent of the P1 search.
@@ -283,6 +293,8 @@ impl Record {
         self.rejoins.extend(other.rejoins);
         self.faults.extend(other.faults);
         self.samples.extend(other.samples);
+        self.machine_samples.extend(other.machine_samples);
+        self.client_traces.extend(other.client_traces);
         self.relay_samples.extend(other.relay_samples);
         add_counts(&mut self.leak_search.searched_bytes, other.leak_search.searched_bytes);
         self.leak_search.key_count += other.leak_search.key_count;

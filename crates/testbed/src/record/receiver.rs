@@ -224,6 +224,11 @@ impl ReceiverRecorder {
         self.is_joined
     }
 
+    /// Returns the number of frames that [`record_arrivals`](Self::record_arrivals) has dated.
+    pub fn arrival_count(&self) -> u64 {
+        self.arrival_count
+    }
+
     /// Dates the frames that the tap saw. Call it after each step of the node, before recording the step's frames.
     pub fn record_arrivals(&mut self, now: RunTime) {
         let mut arrivals = lock(&self.arrivals);

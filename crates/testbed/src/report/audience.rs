@@ -25,7 +25,7 @@ fn summarize_deliveries(group: &Group) -> Deliveries {
     Deliveries { all, steady }
 }
 
-fn is_cut_off(record: &Record, resumption: &Resumption) -> bool {
+pub(crate) fn is_cut_off(record: &Record, resumption: &Resumption) -> bool {
     let event_index = match resumption.interruption {
         Interruption::RelayFault { event_index } => event_index,
         Interruption::Rebind | Interruption::DistributorFault => return true,

@@ -18,6 +18,7 @@ use std::process::ExitCode;
 use serde::Serialize;
 use strum::IntoEnumIterator;
 
+pub(crate) use self::audience::is_cut_off;
 pub use self::fields::*;
 pub(crate) use self::text::escape_controls;
 use crate::check::{self, Findings};

@@ -56,6 +56,8 @@ pub struct Connector {
     poll_time: Instant,
     entropy: Entropy,
     pub counters: Counters,
+    /// The gateway of each session that has opened. The reader removes them.
+    pub opened_addresses: Vec<SocketAddr>,
 }
 
 /// Returns whether `start` is `None`, or at least `duration_ms` before `now`.
@@ -77,6 +79,7 @@ impl Connector {
             poll_time: Instant::ZERO,
             entropy,
             counters: Counters::default(),
+            opened_addresses: Vec::new(),
         }
     }
 
@@ -153,6 +156,7 @@ impl Connector {
                 if session.open_time.is_none() {
                     (session.open_time, self.last_urgent_start) = (Some(now), None);
                     self.failed_addresses.remove(&address);
+                    self.opened_addresses.push(address);
                 }
                 let is_expired = has_elapsed(now, session.open_time, UNCLAIMED_TIMEOUT_MS);
                 if let Some(tunnel) = self.take_request(address) {

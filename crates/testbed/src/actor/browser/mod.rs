@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 
 use blindrelay_client::node::tunnel::{Carrier, TunnelAction, TunnelRouter};
 use blindrelay_proto::time::find_earliest;
-use blindrelay_proto::{Bootstrap, Counters, Entropy, Instant, Node, Now, Outbox, Trust};
+use blindrelay_proto::{Bootstrap, Counters, Entropy, Instant, Node, Outbox, Trust};
 
 use self::connector::Connector;
 
@@ -40,13 +40,17 @@ impl<N: Node> Browser<N> {
         self
     }
 
-    /// Processes a UDP payload from the gateway at `source`.
-    pub fn handle_packets(&mut self, node: &mut N, now: Now, source: SocketAddr, packets: &mut [u8]) {
+    /// Processes a UDP payload from the gateway at `source`, and passes the node's datagrams to `handle_datagram`.
+    pub fn handle_packets(
+        &mut self,
+        now: Instant,
+        source: SocketAddr,
+        packets: &mut [u8],
+        mut handle_datagram: impl FnMut(SocketAddr, &mut [u8]),
+    ) {
         self.received_count += 1;
-        self.connector.handle_packets(now.instant, source, packets, &mut self.packets, |tunnel, message| {
-            self.router.handle_message(now.instant, tunnel, message, |source, datagram| {
-                node.handle_datagram(now, source, datagram);
-            });
+        self.connector.handle_packets(now, source, packets, &mut self.packets, |tunnel, message| {
+            self.router.handle_message(now, tunnel, message, &mut handle_datagram);
         });
     }
 
@@ -75,6 +79,11 @@ impl<N: Node> Browser<N> {
             transmit.datagrams().for_each(|packet| outbox.push(transmit.destination, packet));
         }
         self.packets.clear();
+    }
+
+    /// Iterates over the gateways whose sessions have opened since the last call.
+    pub fn take_opened_gateways(&mut self) -> impl Iterator<Item = SocketAddr> {
+        self.connector.opened_addresses.drain(..)
     }
 
     /// Returns when [`route_outbox`](Self::route_outbox) must run next.

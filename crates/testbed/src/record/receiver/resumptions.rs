@@ -94,6 +94,8 @@ impl ReceiverRecorder {
         let get_duration_ms = |time: RunTime| round_up_to_ms(time - attempt.start) as u32;
         if attempt.start < recorder.schedule.get_counted_end() {
             recorder.record.resumptions.push(Resumption {
+                member: self.info.member,
+                start: attempt.start,
                 group: self.info.get_main_group(),
                 interruption: attempt.interruption,
                 relay: attempt.relay,
