@@ -58,6 +58,7 @@ of its time, and its figures are not updated. The [docs](../README.md#documentat
 | [shared-queues](shared-queues.md) | Finding a shared queue in time |
 | [fair-degradation](fair-degradation.md) | Sharing CPU time, egress and a zone's link: audio first, then the lowest video |
 | [browser-night](browser-night.md) | The whole night with browsers and key distributors, and each bottleneck |
+| [where-the-time-goes](where-the-time-goes.md) | Each phase of the night at full size against its limit, and its tail |
 | [joins](joins.md) | Joins on bad links, and the cost of repair |
 | [relay-selection](relay-selection.md) | Leaving a bad relay by comparing it with another |
 | [relay-selector-rewrite](relay-selector-rewrite.md) | Roles, one score and two backoffs, in place of the selector's special cases |

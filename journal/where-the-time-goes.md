@@ -3,3 +3,52 @@
 **The question for many machines.** In which phases of `browser-night` at full size do clients wait longer than the network requires, for what, and why are the last zones last?
 One machine of 32 cores holds a fifth of it, because the generator needs about 90 cores for the whole. A fifth has no deep relay tree, no distributor with 10,000 viewers, and only four zones to form a tail.
 The smallest layout that [has given valid timings](browser-night.md#with-a-separate-control-plane) is 30 zones of 8 vCPUs, with small machines for the control plane and the publisher.
+
+## Method
+
+`bench merge --trace` and `scripts/summarize-trace.py` [produce the figures](../docs/testbed.md#where-the-time-went). The machines are Zen 4 guests with an MTU of 1,500, whose traffic crosses a tunnel process. Their speeds
+vary by up to a factor of two. A zone is one machine with two relays and its clients, whose generators run at nice 10. **The seeds are the first from 9,100 on in which no zone loses both relays,** because no link carries a zone's 2 Gbit/s.
+That is 4 of the first 16 seeds, and 2 of 30 if relays also die in the surge.
+
+The night has a fixed length, so the limit is counted for each phase. It is the round trips that the protocol needs, without loss and with free computing. A client's mean round trip is 52 ms, the backbone's 20 and the publisher's 30.
+
+| Request | Counted as | Limit, ms |
+| --- | --- | --- |
+| Join | QUIC and CONNECT for nine of ten clients, the link, and the admission, with the backbone to the distributor and to the roster: 3.8 × 52 + 2 × 20 | 240 |
+| Call setup | QUIC, the link, and 1.5 round trips between the parties of 52 + 20 + 52 each | 330 |
+| Failover | One send interval of 200 ms without a batch, a ping, the link and the subscription: 200 + 3 × 52 | 360 |
+| The ingest relay's death | Two bundle intervals of 40 ms, a ping, and one way through two levels to the viewer: 80 + 30 + 15 + 20 + 26 | 170 |
+| Restart of the publisher | Its link and one request to the roster, the same way to the viewer, and the admission: 60 + 61 + 72 | 190 |
+| Removal | A link to the roster and one write | 40 |
+
+The kinds of waiting are separated by two runs of the same events with 200 viewers on one machine. Without loss they give the **round trips and fixed timers**, and with it the **loss timers**. The rest at full size is **queues**.
+
+## The first table
+
+`ed885890` with the trace, seed 9105: 40,000 viewers, 3,000 calls and 60 relays on 30 zones, 3 control machines and the publisher's. The links carried 37 / 528 / 1,150 Mbit/s (least, median, most). The generator took 99 cores and lagged by 35 ms at p99 and
+at most 5.8 s. P1 to P4 held, and **P5 was violated.** A machine has finished when its last request has. The CPU shares are of the machines in that phase, up to the 90%; the tunnel took another 3%, and their disks nothing.
+
+| Phase | Limit, s | Half; 90%; last machine, s | Single ones: p50; p99, ms | Fastest 90%, mean ms: round trips and timers + loss + queues | They waited for | CPU, %: relays' user; kernel; generator's user; kernel; steal; idle | The last machines |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Ramp, 39,951 joins in 40 s | 40.24 | 40.90; 41.43; 45.43 | 606; 1,565 | 404 + 42 + 135 | Admission 343, QUIC 143, link 74, header 18 | 7; 5; 21; 7; 19; 47 | 41 to 54% steal time |
+| Ramp, 6,382 call parties | 40.33 | 40.72; 41.79; 47.91 | 667; 1,963 | 537 + 38 + 72 | The other party 379, its media 137, QUIC 90, link 41 | The same | The same three |
+| Ten relays die, 6,606 viewers | 0.36 | 1.71; 2.71; 2.81 | 1,124; 2,494 | 517 + 32 + 493 | **The new relay's first frame 542,** detection 393, link 98 | 8; 4; 31; 11; 17; 31 | **More work:** the zone's other thread is at 0.9 cores. The very last also had 38% steal time |
+| Their video | 0.36 | 1.92; 3.45; 4.86 | 1,148; 3,244 | 517 + 32 + 533 | The same, and a keyframe 39 (987 in the slowest 1%) | The same | The same |
+| 4,000 removals at once | 0.04 | 0.45; 0.62; 0.81 | 389; 708 | At p50: 91 + 6 + 292 | The roster, whose machines had 39% of their CPUs in use, 15% stolen and 3% waiting for disks | 9; 6; 34; 10; 10; 36 | 44 to 46% steal time |
+| Surge, 4,767 joins in 4 s | 4.24 | 4.87; 5.04; 5.83 | 554; 1,209 | 414 + 31 + 79 | Admission 296, QUIC 135, link 73, header 18 | 9; 6; 34; 8; 9; 39 | 46% steal time |
+| The ingest relay dies, 39,657 viewers | 0.17 | 0.90; 1.03; 2.39 | 619; 1,260 | 445 + 141 + 44 | The tree's timeouts 629 | 8; 5; 29; 9; 9; 45 | A fault and more work: that relay's zone |
+| The publisher restarts, 39,429 viewers | 0.19 | 1.10; 1.24; 2.25 | 819; 1,356 | 510 + 22 + 280 | Its header 518, admission 284 | 9; 6; 29; 10; 10; 41 | 34 to 46% steal time |
+
+In the churn, joins took 566 / 2,230 ms, call setups 666 / 1,904 and removals 114 / 1,150 at p50 / p99. Interrupts were 3 to 5% of all CPU time, and are part of the kernel's shares.
+
+**CPU time.** The relays took 34 cores, which is 860 µs for a viewer-second with the calls, because a thread spends spare time on shorter batches. A zone's last relay has none to spare, and took 480 to 560 µs. The [roofline](browser-capacity.md#the-roofline)
+is 128 µs for 165 kB, and so 165 µs for the 212 kB that these lossy viewers get. The distributors took 0.4 cores, the roster 1.4 and the publisher 0.1.
+
+A second run on the same machines, with seed 9121 and twelve more relays that die in the surge, had 7,910 waits of over 3 s, and the first 5,110.
+
+**What it shows.**
+
+1. **The tail is the hosts'.** Machines with a mean steal time of 15% or more had 95% and 81% of the waits over 3 s. Their generators lagged by up to 5.8 s, so no change of the product can help their clients. A host's steal time was similar in both runs.
+2. **The product's own misses are at a zone's last relay.** It was at 0.66 cores once it had settled. But 667 handshakes, 200 call parties, the missed video and a keyframe arrive within a second, and for 2 to 3 s a round over its viewers took 400 to 800 ms.
+   Viewers then lost their video and waited for a keyframe. Its profile is flat (one machine, 1,000 viewers): the kernel 31%, QUIC's cipher 11%, public keys 8% and copies 7%.
+3. **Everywhere else the clients wait for fixed timers and round trips,** on machines that are over a third idle. Loss costs only 20 to 140 ms.
