@@ -121,13 +121,13 @@ def list_phases(shards: Sequence[Shard]) -> list[Phase]:
         return (faults[-1]["description"] if faults else "interruption"), time, time
 
     for shard in shards:
-        index, clients = shard["shard_index"], read_milestones(shard)
+        index, clients, links = shard["shard_index"], read_milestones(shard), [*shard["links"], "default"]
         for member, link, kind, start, end, _ in shard["waits"]:
             if kind == "join":
                 name = format_member(member)
                 frames = [time for time, it, _ in clients[name] if it == "frame" and start <= time <= end]
                 stage_us = split_wait(clients[name], start, min(frames, default=end), end)
-                request = Request(index, start, end, name, shard["links"][link], stage_us)
+                request = Request(index, start, end, name, links[link], stage_us)
                 if "Viewer" in member:
                     add_request("joins", find_period("join", start), request)
                 else:
@@ -139,7 +139,7 @@ def list_phases(shards: Sequence[Shard]) -> list[Phase]:
                 ends["viewers' video"] = start + 1000 * video_ms
             for kind, end in ends.items():
                 stage_us = split_wait(clients[name], start, frame_time, end)
-                request = Request(index, start, end, name, shard["links"][link], stage_us)
+                request = Request(index, start, end, name, links[link], stage_us)
                 add_request(kind, name_interruption(start), request)
         for start, end in shard["removals"]:
             add_request("removals", find_period("remove", start), Request(index, start, end or shard["end"]))
