@@ -21,4 +21,4 @@ have no such evidence. A relay retains 3 s for a resuming viewer, so a model tes
 A call's frames are outside its freshness window after a pause of about 1.7 s, and P4 requires their rejection.
 
 **Test.** `stopped_process_writes_the_frames_of_its_pause`, `listener_accepts_the_data_frames_of_a_pause_that_is_no_restore`, and the two tests
-of a driver in `crates/testbed/tests/snapshots`. `paused_listener_accepts_the_data_frames_that_are_still_fresh` has no evidence, and is expected to fail.
+of a driver in `crates/testbed/tests/snapshots`. `viewer_without_evidence_against_a_restore_accepts_the_frames_of_a_pause` is expected to fail.

@@ -96,20 +96,34 @@ fn receiver_whose_driver_detects_a_restore_within_a_second_repeats_no_frame() {
     }
 }
 
-#[test]
-fn viewer_whose_driver_rules_out_a_restore_accepts_the_frames_of_a_pause() {
+/// Asserts that a viewer accepts the frames of a pause. `is_restored` is its driver's evidence, if it has any.
+fn assert_pause_loses_no_frame(is_restored: Option<bool>) {
     for downtime_ms in [1100, 1500, 2500, 4000] {
         let mut cluster = Cluster::start();
         let period_ms = cluster.time_ms..cluster.time_ms + 4000;
         // The socket keeps the datagrams of the pause.
         cluster.recorded_port = Some(VIEWER);
         cluster.restore_processes(&[VIEWER], Restore { age_ms: 0, downtime_ms, resumes_clock: false });
-        cluster.set_restore_check(VIEWER, false);
+        if let Some(is_restored) = is_restored {
+            cluster.set_restore_check(VIEWER, is_restored);
+        }
         cluster.replay_datagrams();
         cluster.run_for(5000);
         let frame_count = cluster.send_times_ms[&VIEWER].iter().filter(|time_ms| period_ms.contains(time_ms)).count();
-        assert_eq!(frame_count, 200, "the pause lasted {downtime_ms} ms");
+        assert_eq!(frame_count, 200, "frames of a pause of {downtime_ms} ms are missing");
     }
+}
+
+#[test]
+fn viewer_whose_driver_rules_out_a_restore_accepts_the_frames_of_a_pause() {
+    assert_pause_loses_no_frame(Some(false));
+}
+
+/// A known issue: a browser has no evidence against a restore.
+#[test]
+#[should_panic(expected = "frames of a pause of 1100 ms are missing")]
+fn viewer_without_evidence_against_a_restore_accepts_the_frames_of_a_pause() {
+    assert_pause_loses_no_frame(None);
 }
 
 /// The original's datagrams are lost, so only the copy's clock shows the restore.
