@@ -90,14 +90,17 @@ const pages = new Map();
  * Records the events of `page` until `name` leaves `pages`, and then closes it.
  * @param {string} name
  * @param {CallPage} page
- * @param {() => Promise<{ decoderErrorCount: number }>} getStatistics
+ * @param {() => Promise<{ decoderErrorCount: number, carrier: string }>} getStatistics
  */
 async function recordPage(name, page, getStatistics) {
   pages.set(name, page);
-  for (let errorCount = 0; pages.has(name); await sleep(POLL_INTERVAL_MS)) {
+  for (let errorCount = 0, lastCarrier = ""; pages.has(name); await sleep(POLL_INTERVAL_MS)) {
     /** @type {object[]} */
     const events = await page.page.evaluate(() => Reflect.get(window, "frameEvents").splice(0));
-    const { decoderErrorCount } = await getStatistics();
+    const { decoderErrorCount, carrier } = await getStatistics();
+    if (carrier !== lastCarrier) {
+      events.push({ kind: "carrier", time: Date.now() / 1000, name: (lastCarrier = carrier) });
+    }
     // Firefox reports each failed WebSocket as an error without a stack.
     const messages = page.errors.splice(0).filter((message) => !/connection to|^(undefined)?$/.test(message));
     messages.push(...Array(decoderErrorCount - errorCount).fill("a decoder failed"));

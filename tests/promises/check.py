@@ -16,6 +16,7 @@ verdict, secrets = judge.judge_record(), collect_secrets(directory, events)
 print("events:", dict(collections.Counter(event["kind"] for event in events)))
 print("secrets:", dict(collections.Counter(secrets.values())))
 print("exit codes of files:", dict(collections.Counter(event["exit_code"] for event in judge.events["file"])))
+print("carriers of pages:", dict(collections.Counter(event["name"] for event in judge.events["carrier"])))
 print("captured packets: {packet_count}, of which {drop_count} were dropped".format(**judge.events["capture"][0]))
 for name, (value, location) in sorted(verdict.figures.items()):
     print(f"{name}: {value:.2f} for {location}")

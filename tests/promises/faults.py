@@ -6,12 +6,12 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
-from cluster import DISTRIBUTORS, HOST_INDICES, RELAY_ZONES, ROSTER_NODES, processes, recorder, run_on
+from cluster import DISTRIBUTORS, HOST_INDICES, RELAY_ZONES, ROSTER_NODES, get_address, processes, recorder, run_on
 
 
 @dataclass
 class Fault:
-    """`targets` are processes, or hosts for "cut". P5's clock stops for receivers that depend on `outage`."""
+    """`targets` are processes, or hosts for a cut. P5's clock stops for receivers that depend on `outage`."""
 
     action: str
     targets: list[str]
@@ -21,8 +21,18 @@ class Fault:
     def __str__(self) -> str:
         return f"{self.action} {','.join(self.targets)} for {self.duration_s} s"
 
-    def apply(self) -> None:
+    def can_overlap(self, other: "Fault") -> bool:
+        """Cuts share one chain of rules, and two faults of roster nodes could lose a majority's disks."""
+        pair = (self, other)
+        return not (
+            set(self.targets) & set(other.targets)
+            or all(fault.action.startswith("cut") for fault in pair)
+            or all(fault.targets[0] in ROSTER_NODES for fault in pair)
+        )
+
+    def apply(self, delay_s: float = 0) -> None:
         """Returns when the fault has ended."""
+        time.sleep(delay_s)
         start_time = time.time()
         for target in self.targets:
             self.begin(target)
@@ -35,6 +45,13 @@ class Fault:
         if self.action == "cut":
             rules = (f"add rule inet router forward {side} port{HOST_INDICES[target]} drop" for side in ("iif", "oif"))
             run_on("router", "nft", ";".join(rules))
+        elif self.action == "cut-from-roster":
+            addresses = ",".join(map(get_address, ROSTER_NODES))
+            run_on(
+                "router",
+                "nft",
+                f"add rule inet router forward oif port{HOST_INDICES[target]} ip saddr {{{addresses}}} drop",
+            )
         elif self.action == "pause":
             processes[target].signal_tree(signal.SIGSTOP)
         else:
@@ -45,7 +62,7 @@ class Fault:
             shutil.copy(f"{target}.backup", Path(target, "roster.redb"))
 
     def end(self, target: str) -> None:
-        if self.action == "cut":
+        if self.action.startswith("cut"):
             run_on("router", "nft", "flush chain inet router forward")
         elif self.action == "pause":
             processes[target].signal_tree(signal.SIGCONT)
@@ -75,6 +92,11 @@ def list_faults() -> list[Fault]:
             Fault(action, ["publisher"], "publisher"),
         ]
     faults += [
+        # The removal is confirmed meanwhile, so these must stop releasing keys.
+        Fault("cut-from-roster", DISTRIBUTORS[:1], "", 8),
+        Fault("cut-from-roster", DISTRIBUTORS, "", 8),
+        Fault("cut-from-roster", ["publisher"], "roster", 8),
+        Fault("cut-from-roster", ["publisher", *DISTRIBUTORS], "roster", 8),
         Fault("erase-disk", ["roster-1"]),
         Fault("restore-disk", ["roster-2"]),
         Fault("kill", relays, "relays"),

@@ -37,7 +37,7 @@ def subtract_outages(start: float, end: float, outages: list[Event]) -> Iterator
     for outage in outages:
         if outage["start_time"] < end and outage["time"] > start:
             yield start, max(start, outage["start_time"])
-            start = min(end, outage["time"])
+            start = min(end, max(start, outage["time"]))
     yield start, end
 
 
@@ -48,6 +48,7 @@ class Judge:
         self.received: dict[str, list[Event]] = collections.defaultdict(list)
         for event in events:
             self.events[event["kind"]].append(event)
+        self.events["fault"].sort(key=lambda fault: fault["start_time"])
         self.sent = {event["digest"]: event for event in self.events["sent"]}
         self.removals = {event["subscriber"]: event for event in self.events["removal"]}
         self.start_time, self.end_time = min(event["time"] for event in events), self.events["end"][0]["time"]
@@ -71,8 +72,9 @@ class Judge:
         return self.verdict
 
     def describe_time(self, time: float) -> str:
-        names = [fault["name"] for fault in self.events["fault"] if fault["start_time"] <= time]
-        return f"at {time - self.start_time:.1f} s, after {names[-1] if names else 'the start'}"
+        faults = [fault for fault in self.events["fault"] if fault["start_time"] <= time][-2:]
+        names = [fault["name"] for fault in faults if fault["time"] > faults[-1]["start_time"] - 1]
+        return f"at {time - self.start_time:.1f} s, after {' and '.join(names) or 'the start'}"
 
     def check_key_reuse(self) -> None:
         """A sender's counters restart with it, so no key may belong to two of its runs."""
@@ -149,10 +151,11 @@ class Judge:
 
         def is_judged(frame: Event) -> bool:
             index = bisect.bisect(outage_start_times, frame["time"] + TRANSIT_S)
-            is_in_outage = index > 0 and frame["time"] < outages[index - 1]["time"] + MAX_WAIT_S
+            is_in_outage = index > 0 and frame["time"] < outage_end_times[index - 1] + MAX_WAIT_S
             return not is_in_outage and first_time <= frame["time"] < end_time - TRANSIT_S
 
         outage_start_times = [outage["start_time"] for outage in outages]
+        outage_end_times = list(itertools.accumulate((outage["time"] for outage in outages), max))
         first_time = decoded[0][1]["time"] if decoded else end_time
         decoded_count = sum(is_judged(frame) for _, frame in decoded)
         arrived_count = sum(is_judged(frame) for _, frame in deliveries if (frame["track"] > 0) == is_video)

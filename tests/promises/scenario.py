@@ -147,7 +147,8 @@ def run_scenario(profile: str, seed: int, fault_pattern: str) -> None:
     browser = "chromium" if profile == "players" else ""
     start_viewer("joiner-0", "joiner-0", browser=browser)
     faults = [fault for fault in list_faults() if re.search(fault_pattern, str(fault))]
-    random.Random(seed).shuffle(faults)
+    generator = random.Random(seed)
+    generator.shuffle(faults)
     for index in range(len(faults)):
         add_subscriber(f"joiner-{index + 1}")
     back_up_roster()
@@ -157,7 +158,11 @@ def run_scenario(profile: str, seed: int, fault_pattern: str) -> None:
     for index, fault in enumerate(faults):
         print(f"fault {index + 1} of {len(faults)}: {fault}", file=sys.stderr)
         threads.append(start_thread(replace_subscriber, index, browser))
+        second_fault = generator.choice([other for other in list_faults() if fault.can_overlap(other)])
+        overlap = start_thread(second_fault.apply, generator.uniform(0, 5)) if os.environ.get("OVERLAP") else None
         fault.apply()
+        if overlap:
+            overlap.join()
         time.sleep(RECOVERY_S)
         if index % SNAPSHOT_INTERVAL == 0:
             save_snapshot(str(index), [name for name in ("publisher", "steady-0", "steady-1")])
@@ -166,7 +171,7 @@ def run_scenario(profile: str, seed: int, fault_pattern: str) -> None:
     # No later fault may have undone a removal.
     for index in range(len(faults)):
         start_viewer(f"joiner-{index}-last", f"joiner-{index}")
-        time.sleep(0.1)
+        time.sleep(0.5)
     run_on(
         "viewers",
         "bash",
