@@ -107,10 +107,10 @@ impl Stream {
             (PesEvent::Payload(bytes), Media::Video(video)) => video.push_bytes(bytes, output),
             (PesEvent::End(_), Media::Audio(_)) => {}
             (PesEvent::End(hint), Media::Video(video)) => video.handle_hint(hint, output),
-            (PesEvent::Damage, media) => {
+            (event @ (PesEvent::Damage | PesEvent::Discontinuity), media) => {
                 media.release_picture_before_damage(output);
-                media.handle_loss();
-                output.stats.damage_count += 1;
+                let has_discarded = media.handle_loss() || matches!(event, PesEvent::Damage);
+                output.stats.damage_count += u64::from(has_discarded || !output.is_recording);
             }
         });
         if matches!(&self.media, Media::Video(video) if video.has_overflow()) {
@@ -155,7 +155,7 @@ pub struct Demultiplexer {
 
 impl Demultiplexer {
     /// Returns a demultiplexer for input whose delay does not matter. It never truncates a picture, because each waits for
-    /// the start of the next.
+    /// the start of the next. It counts damage only where it discards input, and so not between joined segments.
     pub fn for_recording() -> Self {
         Self { output: Output { is_recording: true, ..Output::default() }, ..Self::default() }
     }

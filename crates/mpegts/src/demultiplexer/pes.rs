@@ -31,6 +31,8 @@ pub enum PesEvent<'a> {
     End(EndHint),
     /// Part of the stream is lost. The next payload follows a `Start`.
     Damage,
+    /// The continuity counter jumps between two PES packets, as where segments were joined. A `Start` follows.
+    Discontinuity,
 }
 
 #[derive(Default)]
@@ -67,7 +69,8 @@ impl PesReader {
         let payload = packet.payload().filter(|_| is_readable);
         if !is_continuous || is_truncated || payload.is_none() {
             self.state = State::Idle;
-            handle_event(PesEvent::Damage);
+            let is_between_packets = packet.payload_unit_start_indicator() && !is_truncated && payload.is_some();
+            handle_event(if is_between_packets { PesEvent::Discontinuity } else { PesEvent::Damage });
         }
         let Some(mut payload) = payload else { return };
         if packet.payload_unit_start_indicator() {

@@ -233,7 +233,34 @@ fn recording_of_joined_segments_loses_no_picture() {
     demultiplexer.push_bytes(&encode_stream(2, &format!("{H264_OPUS} -an")).repeat(3));
     demultiplexer.finish();
     assert_eq!(std::iter::from_fn(|| demultiplexer.poll_units()).count(), 180);
-    assert_eq!(demultiplexer.get_stats().skipped_picture_count, 0);
+    assert_eq!(demultiplexer.get_stats(), DemultiplexerStats::default());
+}
+
+#[test]
+fn recording_counts_damage_wherever_it_discards_input() {
+    if is_ffmpeg_missing() {
+        return;
+    }
+    let read_recording = |bytes: &[u8]| {
+        let mut demultiplexer = Demultiplexer::for_recording();
+        demultiplexer.push_bytes(bytes);
+        demultiplexer.finish();
+        (std::iter::from_fn(|| demultiplexer.poll_units()).count(), demultiplexer.get_stats().damage_count)
+    };
+    for options in ["-vn", "-g 1"] {
+        let source = encode_stream(2, &format!("{H264_OPUS} {options}"));
+        let (unit_count, _) = read_recording(&source);
+        assert_eq!(read_recording(&source.repeat(3)), (3 * unit_count, 0), "{options}: joined segments");
+        // The second packet of a PES packet, which has no payload_unit_start_indicator.
+        let is_continuation = |index: &usize| source[index + 1] & 0x40 == 0;
+        let start =
+            (source.len() / PACKET_LENGTH / 3..).map(|index| index * PACKET_LENGTH).find(is_continuation).unwrap();
+        let (head, tail) = (&source[..start], &source[start + PACKET_LENGTH..]);
+        for bytes in [&[head, &[0; PACKET_LENGTH], tail].concat(), &[head, tail].concat(), &source[..start + 100]] {
+            let (damaged_unit_count, damage_count) = read_recording(bytes);
+            assert!(damaged_unit_count < unit_count && damage_count > 0, "{options}: {damaged_unit_count} units");
+        }
+    }
 }
 
 #[test]

@@ -54,12 +54,12 @@ impl Delivery {
                 "the input was not delivered whole: it has {oversized_count} {OVERSIZED_PICTURE_DESCRIPTION}"
             ));
         }
-        // Damage alone is no loss: joined segments have it wherever their continuity counters restart.
-        let skipped_count = totals.skipped_picture_count;
-        if self.is_file && !self.is_file_incomplete && skipped_count > 0 {
+        let (damaged_count, skipped_count) = (totals.damaged_input_count, totals.skipped_picture_count);
+        if self.is_file && !self.is_file_incomplete && damaged_count + skipped_count > 0 {
             return Err(failure!(
                 InvalidInput,
-                "the input was not delivered whole: {skipped_count} pictures precede its first keyframe or follow damage"
+                "the input was not delivered whole: it has {damaged_count} damaged parts, and {skipped_count} pictures \
+                 that cannot be decoded without an earlier one"
             ));
         }
         let unconfirmed_count = if self.requires_all_frames { unconfirmed.count } else { unconfirmed.reliable_count };
@@ -112,15 +112,12 @@ fn oversized_picture_fails_an_input_that_ends_and_is_a_warning_otherwise() {
 }
 
 #[test]
-fn skipped_picture_fails_a_file_and_damage_alone_does_not() {
+fn damaged_or_skipped_part_fails_a_file() {
     for (damaged_input_count, skipped_picture_count) in [(1, 0), (0, 138)] {
         let totals = Totals { damaged_input_count, skipped_picture_count, ..Totals::default() };
         for is_file in [false, true] {
             let delivery = Delivery { is_file, requires_all_frames: true, ..Delivery::default() };
-            assert_eq!(
-                delivery.check_losses(&totals, UnconfirmedFrames::default()).is_err(),
-                is_file && skipped_picture_count > 0
-            );
+            assert_eq!(delivery.check_losses(&totals, UnconfirmedFrames::default()).is_err(), is_file);
         }
     }
 }
