@@ -5,7 +5,10 @@ so test data still did, and `--video-kbps` bypassed the rule. Now each probe say
 one that does not. Test data replaces test data at once, as in 0.3.0.
 That still replaced a publisher that was cut off for 1 s, and the wrong guess was that silence cannot be told from an end. A publisher of media now states its end, and a node that has
 heard it reports media until then. After a crash, test data therefore needs `--input synthetic`. A longer timeout was rejected, because it only moves the fault.
-Nodes forget this when they restart. Storing the end was not built: it needs a signed write at every stop, and a third stored entry for each channel.
+Nodes first forgot this when they restarted, and storing the end was thought to need a signed write at every stop. It does not: the link authenticates the End, and a
+lost one only makes test data refuse. So nodes store a third entry for each channel with the completion, raise it at the End, and replicate it like any incarnation.
+Writing it at the first probe was built and dropped, since a publisher can be cut off between its completion and that probe. Storing only ends would have
+made test data refuse every channel that 0.3.0 had used.
 
 **An undeclared pipe.** A signal must end a live encoder's broadcast with exit code 0, and a pipe does not show whether it carries a file. Refusing undeclared pipes
 would break every documented `ffmpeg | blindrelay publish`, and judging by the backlog is the kind of guess that was deleted. So `cat FILE |` first needed `--input-mode file`, and was
@@ -56,5 +59,5 @@ An independent model tested the commands against their documents.
 | Each line waited for its own confirmation: 151 lines in 18 s at a round trip of 80 ms | 128 may be unconfirmed |
 | An unread standard error dropped confirmed texts | The receiver exits with 3, as for a data frame that its output refuses. Blocking was rejected, because it would stop the call's media |
 | A file that changed while it was sent arrived as a mix of two versions | Its length and modification time are compared with those at the start |
-| An MPEG-TS file lost all its pictures with exit code 0, because it had no keyframe | Skipped pictures give 2. The first version also failed for any damage, and so for joined segments, whose counters restart although nothing is lost |
+| An MPEG-TS file lost all its pictures with exit code 0, because it had no keyframe | Skipped pictures and damage give 2. The first version so failed for joined segments, whose counters restart although nothing is lost. The second ignored all damage, and lost a third of a zeroed audio file with exit code 0. Now a recording's counter may jump between PES packets if nothing is discarded |
 | `status` said `no-relay` after a publisher's end, or when only the command lacked the relays | Roster nodes report the publisher's end, and whether it states that it has a relay |

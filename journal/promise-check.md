@@ -93,7 +93,7 @@ unusual files, and 42 streams of ffmpeg and GStreamer. Six of those were also re
 | 7 | A `status` that reached no relay called a playing channel `no-relay`, with 0 viewers | Fixed |
 | 8 | An ended broadcast was `no-relay` for 3 s | Fixed |
 | 9 | A file that started between keyframes lost all 138 pictures, with exit code 0 and no warning | Fixed |
-| 10 | Test data replaces a publisher that is cut off while the roster restarts | Open, and a [known issue](../docs/known-issues.md) |
+| 10 | Test data replaces a publisher that is cut off while the roster restarts | Fixed |
 | 11 | `call dial --send-file` never ended once the listener was killed | Fixed |
 | 12 | The fix of 9 gave exit code 2 for joined segments, although all arrived | Fixed |
 | 13 | `--duration` truncated an undeclared pipe into `publish`, with exit code 0 | [Kept](bug-open-input-faults.md), since the flag asks for it |

@@ -12,6 +12,8 @@
 mod admin;
 mod links;
 mod manifest_exchange;
+#[cfg(feature = "server")]
+mod media_record;
 mod membership;
 pub mod message;
 #[cfg(feature = "server")]

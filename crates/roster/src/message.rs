@@ -76,6 +76,8 @@ pub enum Update {
     Incarnation(Incarnation),
     /// Written by the channel's publisher to supersede every lower incarnation.
     Completion(Incarnation),
+    /// A `Completion` by a publisher of test data, which other test data may replace before its end.
+    TestDataCompletion(Incarnation),
 }
 
 /// A write, which its author signs.
@@ -97,7 +99,9 @@ impl Delegable for Batch {
     fn is_authorized(&self, credential: &Credential) -> bool {
         match self.update {
             Update::Subscribers(_) => crate::tables::can_write(credential, self.channel),
-            Update::Incarnation(_) | Update::Completion(_) => credential.role == Role::Publisher(self.channel),
+            Update::Incarnation(_) | Update::Completion(_) | Update::TestDataCompletion(_) => {
+                credential.role == Role::Publisher(self.channel)
+            }
         }
     }
 }

@@ -389,6 +389,7 @@ impl RosterNode {
             _ if is_datagram => return Err(DropReason::UnauthorizedRequest),
             (Request::End { incarnation }, Some(Role::Publisher(channel))) => {
                 self.presence.record_end(&channel, incarnation);
+                self.replica.record_end(channel, incarnation);
                 return Ok(());
             }
             (Request::Restore { nonce, receipts }, Some(Role::Publisher(channel))) => {
@@ -472,6 +473,7 @@ impl RosterNode {
         }
         let Occupancy { is_vacant, has_media, is_superseded } =
             self.presence.handle_probe(now, channel, request, incarnation);
+        let has_media = has_media || self.replica.get_unended_media_incarnation(channel).is_some();
         Some(ProbeReply { incarnation, is_vacant, has_media, is_superseded, ..reply })
     }
 
@@ -546,7 +548,7 @@ impl RosterNode {
         let is_outbid =
             matches!(update, Update::Incarnation(own) if Some(*own) < self.replica.get_incarnation(channel));
         let result = match self.trust().verify(batch, now.wall) {
-            Ok(_) if matches!(update, Update::Incarnation(own) | Update::Completion(own) if own.number > max_number) => {
+            Ok(_) if matches!(update, Update::Incarnation(own) | Update::Completion(own) | Update::TestDataCompletion(own) if own.number > max_number) => {
                 Err(Refusal::Untrusted(TrustError::Unauthorized))
             }
             Ok(_) if !needs_acknowledgement => {

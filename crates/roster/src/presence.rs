@@ -30,7 +30,7 @@ struct ChannelPresence {
     is_ready: bool,
     /// Whether the registered publisher has said that it sends test data.
     is_test_data: bool,
-    /// The highest incarnation that has stated its end. Any other may only be cut off, however long it is silent.
+    /// The highest incarnation that has stated its end.
     ended: Option<IncarnationRank>,
     /// The registered publisher counts as running until this time, ready or not.
     running_expiry: Instant,
@@ -49,12 +49,6 @@ struct ChannelPresence {
 }
 
 impl ChannelPresence {
-    /// Returns whether the node has heard the registered publisher, and not its end.
-    fn has_unended_publisher(&self) -> bool {
-        self.ended < self.registered
-            && self.heartbeat.is_some_and(|(_, heartbeat)| Some(heartbeat.incarnation) == self.registered)
-    }
-
     fn count_silence(&mut self, now: Instant) {
         match self.ready_time.replace(now).map(|time| now - time) {
             Some(gap) if gap <= MAX_PROBE_GAP => self.silence += gap,
@@ -166,7 +160,7 @@ impl Presence {
             .any(|(other, time)| Some(*other) != rank && now < *time + PENDING_WRITE_TIMEOUT);
         let is_vacant =
             is_unused || (is_silent && !is_contested && (has_reservation || now >= presence.reservation_expiry));
-        let may_be_running = presence.has_unended_publisher() || now < presence.running_expiry || !is_silent;
+        let may_be_running = now < presence.running_expiry || !is_silent;
         let has_media = !is_unused && !presence.is_test_data && may_be_running;
         Occupancy { is_vacant, has_media, is_superseded: false }
     }

@@ -189,7 +189,7 @@ impl Registration {
         self.without_media = SlotSet::default();
         self.reply_times = vec![None; node_count];
         if let Some(attempt) = self.attempt.take().filter(|_| self.has_taken_over()) {
-            self.start_write(attempt.start_time, attempt.incarnation, Update::Completion);
+            self.start_completion(attempt.start_time, attempt.incarnation);
         }
     }
 
@@ -298,7 +298,7 @@ impl Registration {
             Some(attempt) if attempt.is_stored() && can_complete => {
                 let incarnation = attempt.incarnation;
                 self.state = RegistrationState::Completing;
-                self.start_write(now.instant, incarnation, Update::Completion);
+                self.start_completion(now.instant, incarnation);
             }
             Some(attempt) => attempt.eligible_time = now.instant,
             None if is_immediate && self.conflict_count >= MAX_ATTEMPT_COUNT => {
@@ -320,6 +320,11 @@ impl Registration {
         // Relays and viewers remember incarnations that a roster has lost with its data. The clock exceeds those.
         let number = number.max(now.wall.0);
         self.start_write(now.instant, Incarnation { number, signing_key: self.signing_key }, Update::Incarnation);
+    }
+
+    fn start_completion(&mut self, now: Instant, incarnation: Incarnation) {
+        let create_update = if self.is_test_data { Update::TestDataCompletion } else { Update::Completion };
+        self.start_write(now, incarnation, create_update);
     }
 
     fn start_write(&mut self, now: Instant, incarnation: Incarnation, create_update: fn(Incarnation) -> Update) {

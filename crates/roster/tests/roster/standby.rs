@@ -67,7 +67,6 @@ fn test_data_yields_to_a_publisher_that_has_no_relay_or_is_cut_off_until_that_ha
 }
 
 #[test]
-#[should_panic(expected = "test data has replaced the publisher")]
 fn test_data_yields_to_a_publisher_that_is_cut_off_since_before_a_restart_of_the_roster() {
     let mut cluster = Cluster::start(3);
     cluster.start_publisher();
@@ -77,6 +76,24 @@ fn test_data_yields_to_a_publisher_that_is_cut_off_since_before_a_restart_of_the
     cluster.publishers[index].node_mut().watcher.set_test_data(true);
     cluster.run_for(10_000);
     assert!(!has_view(&cluster, index), "test data has replaced the publisher");
+}
+
+#[test]
+fn test_data_replaces_an_ended_publisher_and_crashed_test_data_after_a_restart_of_the_roster() {
+    let mut cluster = Cluster::start(3);
+    cluster.start_publisher();
+    cluster.run_for(500);
+    cluster.publishers[0].node_mut().end_broadcast();
+    for _ in 0..2 {
+        cluster.run_for(500);
+        cluster.start_all_nodes();
+        let index = cluster.add_publisher();
+        cluster.publishers[index].node_mut().watcher.set_test_data(true);
+        let delay = cluster.wait_until(|cluster| has_view(cluster, index));
+        assert!(delay < Duration::from_secs(3), "took {delay:?}");
+        cluster.run_for(500);
+        set_outbound(&mut cluster, index, Impairment::Blocked);
+    }
 }
 
 #[test]

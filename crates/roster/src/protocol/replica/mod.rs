@@ -23,9 +23,11 @@ use self::schedule::SyncSchedule;
 use self::table::Table;
 use super::quorum::{SlotSet, TwoRounds, get_blocking_count};
 use crate::MAX_CHANNEL_COUNT;
+use crate::media_record::MediaRecord;
 use crate::message::{
-    Assignment, BootId, Cursor, Entry, FeedPage, FeedRequest, HolderPage, LISTING_BUCKET_COUNT, NodeState, NodeStatus,
-    Provenance, Refusal, RegisterValues, Revocation, StoredPosition, SyncReply, SyncRequest, Update,
+    Assignment, BootId, Cursor, Entry, FeedPage, FeedRequest, HolderPage, IncarnationRank, LISTING_BUCKET_COUNT,
+    NodeState, NodeStatus, Provenance, Refusal, RegisterValues, Revocation, StoredPosition, SyncReply, SyncRequest,
+    Update,
 };
 use crate::register::{CLOCK_REMOVAL_KEY, METADATA_CHANNEL, Register, SubscriberState, get_completion_channel};
 use crate::storage::{Header, Records};
@@ -291,13 +293,36 @@ impl<T> Replica<T> {
                 self.table.merge_incarnations([(channel, *incarnation)].into(), self.commit.records_mut());
             }
             // A successor exceeds the reserved incarnations, so those must include every completed one.
-            Update::Completion(incarnation) => {
-                let incarnations = [channel, get_completion_channel(channel)].map(|channel| (channel, *incarnation));
-                self.table.merge_incarnations(incarnations.into(), self.commit.records_mut());
+            Update::Completion(incarnation) | Update::TestDataCompletion(incarnation) => {
+                let mut incarnations =
+                    BTreeMap::from([channel, get_completion_channel(channel)].map(|channel| (channel, *incarnation)));
+                if matches!(update, Update::Completion(_)) {
+                    let record = MediaRecord { incarnation_number: incarnation.number, has_ended: false };
+                    incarnations.insert(MediaRecord::get_storage_channel(channel), record.to_incarnation());
+                }
+                self.table.merge_incarnations(incarnations, self.commit.records_mut());
             }
         }
         self.update_pending_header();
         Some(Ok(()))
+    }
+
+    /// Returns the highest completed incarnation of `channel`, if its publisher sends media and has not stated its end.
+    pub fn get_unended_media_incarnation(&self, channel: StreamId) -> Option<Incarnation> {
+        let completed = self.table.get_incarnation(&get_completion_channel(channel))?;
+        let record = MediaRecord { incarnation_number: completed.number, has_ended: false };
+        (self.table.get_incarnation(&MediaRecord::get_storage_channel(channel))? == record.to_incarnation())
+            .then_some(completed)
+    }
+
+    /// Records that the publisher of `rank` has ended, which the next storage write includes.
+    pub fn record_end(&mut self, channel: StreamId, rank: IncarnationRank) {
+        if let Some(ended) = self.get_unended_media_incarnation(channel).filter(|unended| rank == (*unended).into()) {
+            let record = MediaRecord { incarnation_number: ended.number, has_ended: true };
+            let incarnations = [(MediaRecord::get_storage_channel(channel), record.to_incarnation())];
+            self.table.merge_incarnations(incarnations.into(), self.commit.records_mut());
+            self.update_pending_header();
+        }
     }
 
     /// Merges `revocations` that this node has stored before. Returns how many it lacked, or
@@ -326,7 +351,7 @@ impl<T> Replica<T> {
         let (channel, entries) = match update {
             Update::Subscribers(entries) => (channel, entries.as_slice()),
             Update::Incarnation(_) => (channel, &[][..]),
-            Update::Completion(_) => (&get_completion_channel(*channel), &[][..]),
+            Update::Completion(_) | Update::TestDataCompletion(_) => (&get_completion_channel(*channel), &[][..]),
         };
         let is_removal =
             !entries.is_empty() && entries.iter().all(|(_, register)| register.state.requires_readmission());
