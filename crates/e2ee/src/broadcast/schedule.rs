@@ -28,6 +28,9 @@ const MEMBER_HISTORY: Duration = MAX_KEY_WAIT;
 const VIDEO_TIMEOUT: Duration = Duration::from_secs(5);
 /// Keyframes that follow each other more closely are remembered as one, which bounds their number.
 const KEYFRAME_RESOLUTION: Duration = Duration::from_millis(20);
+/// A generation that some distributors lack activates only under a younger roster view. Without the roster, their viewers
+/// can get it neither from them nor from another one. In an outage, the last complete generation outlasts this age.
+const MAX_PARTIAL_VIEW_AGE: Duration = Duration::from_millis(1250);
 
 struct PendingGeneration {
     epoch: Epoch,
@@ -40,8 +43,10 @@ struct PendingGeneration {
 }
 
 impl PendingGeneration {
-    fn is_usable(&self, now: Instant) -> bool {
-        self.is_stored && now < self.valid_until
+    /// Returns whether it may replace an expired generation, given the newest `view_time`.
+    fn is_usable(&self, now: Instant, view_time: Option<Instant>) -> bool {
+        let has_roster = view_time.is_some_and(|time| now < time + MAX_PARTIAL_VIEW_AGE);
+        now < self.valid_until && (self.activate_at.is_some() || (self.is_stored && has_roster))
     }
 }
 
@@ -88,7 +93,7 @@ impl KeySchedule {
     }
 
     pub fn is_paused(&self, now: Instant) -> bool {
-        now >= self.sealer.valid_until && !self.pending.iter().any(|generation| generation.is_usable(now))
+        now >= self.sealer.valid_until && !self.pending.iter().any(|pending| pending.is_usable(now, self.view_time))
     }
 
     /// Extends the generations that are not frozen. The caller first freezes those that have expired.
@@ -154,7 +159,7 @@ impl KeySchedule {
             self.pending.iter().rposition(|generation| generation.activate_at.is_some_and(|time| time <= now));
         self.activate_pending(due_index);
         if now >= self.sealer.valid_until {
-            self.activate_pending(self.pending.iter().position(|generation| generation.is_usable(now)));
+            self.activate_pending(self.pending.iter().position(|pending| pending.is_usable(now, self.view_time)));
         }
         self.retired.extend(self.sealer.ratchet_if_due(now).map(|epoch| (epoch, self.last_frame_at)));
         while self.retired.pop_front_if(|(_, last_frame_at)| now - *last_frame_at > MAX_HISTORY).is_some() {}

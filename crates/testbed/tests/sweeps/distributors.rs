@@ -143,16 +143,18 @@ fn removal_behind_a_long_queue_is_confirmed() {
     assert_overload_meets_bounds(&scenario, 4);
 }
 
-/// A known issue: the publisher seals under a generation that only its embedded distributor could release.
+/// The outages start at each phase of the 500 ms between two shares, so some distributors release a share that others cannot.
 #[test]
-#[should_panic(expected = "frames lacked their key")]
 fn frames_from_the_start_of_a_long_roster_outage_get_their_key() {
-    let scenario = create_broadcast(
-        "distributor_count = 1",
-        "viewer_count = 4",
-        "event = [{ at_s = 5, action = 'partition', target = 'roster:all', duration_s = 9 }]",
-    );
-    assert_no_frame_lacks_its_key(&scenario);
+    for (distributor_count, start_ms) in [1, 3].into_iter().flat_map(|n| (5000..5500).step_by(50).map(move |t| (n, t))) {
+        let at_s = f64::from(start_ms) / 1000.0;
+        let scenario = create_broadcast(
+            &format!("distributor_count = {distributor_count}"),
+            "viewer_count = 4",
+            &format!("event = [{{ at_s = {at_s:?}, action = 'partition', target = 'roster:all', duration_s = 9 }}]"),
+        );
+        assert_no_frame_lacks_its_key(&scenario);
+    }
 }
 
 /// A known issue: the embedded distributor admits only as fast as the publisher's CPU and uplink allow.
