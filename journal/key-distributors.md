@@ -2,18 +2,12 @@
 
 ## Results
 
-With `bench` on 32 cores (AMD EPYC), which the load generator shares with the servers:
+[Performance](../docs/performance.md#key-distributors) has the final runs. Earlier ones, with `bench` on 32 cores (AMD EPYC), which the load generator shares with the servers:
 
-| Scenario | Runs | Result |
-| --- | --- | --- |
-| `home-restart`: 21,000 listeners, three distributors, a publisher that is down for 2 s | 3 | P1 to P5 held. Back after 1.1 to 1.2 s (median) and at most 2.3 s. **Each run missed its bound** of 1.2 s for p99, with 1.3 to 1.6 s |
-| `home-takeover`: the same with a standby | 3 | P1 to P5 held. Back 1.6 to 1.7 s after the crash (median), and at most 2.3 s. One run missed its bound of 2.2 s for p99, by 39 ms |
-| `join-rate`: 20,000 joins in 2 s, eight distributors | 2 | Passed. Joins took 0.5 s (median), and at most 1.9 s |
-
-The restart's miss comes from the viewers' search for another relay, which begins 1.5 s into the outage: about four handshakes for each
-viewer, which keep the ten relay threads at 80 to 100% for 2 s. With an outage of 0.7 s, p99 was 949 ms (one run), and 3,000 viewers in `sim`,
-where handshakes cost no time, need 574 ms. The previous selector made eight handshakes, and had a p99 of 2,243 ms with two waits
-of over 3 s (one run). A slower `start_round` after a greeting that states a stall is the next step; it delays the viewers of relays that are cut off.
+| Build | `home-restart`, p99 in ms; bound 1,200 | `home-takeover`, p99 in ms; bound 2,200 | `join-rate` |
+| --- | --- | --- | --- |
+| The first | Three runs from 1,300 to 1,600 | One run of three missed, by 39 | Passed twice |
+| `ed885890`, which delays a crowd's search | 1,061, 903, 864. The second run **failed** with 99.883% of the steady frames, against 99.9 | 1,993, 1,875, 1,830 | Passed three times; p99 1,089, 918, 823 ms |
 
 | 8,000 listeners, 200 joins and 200 departures a second, one run each | No distributor | Eight |
 | --- | --- | --- |
@@ -25,14 +19,57 @@ of over 3 s (one run). A slower `start_round` after a greeting that states a sta
 | All distributors | | 0.34 cores |
 
 So a slice every 500 ms costs a relay under 1% for each viewer, which is within the noise, and a join costs one more round trip.
-In `sim`, a publisher of 32 kbit/s on 5% loss sends 258 kbit/s without distributors, 279 with one, 329 with eight, and 363
-while viewers join. Keys and clocks thus take about 105 kbit/s, whatever the audience.
+In `sim`, a publisher of 32 kbit/s on 5% loss sends 273 kbit/s without distributors, 340 with eight, and 425 while 100 viewers join each second, which
+fills nearly every batch of clock requests. Keys and clocks thus take about 150 kbit/s, whatever the audience.
 
 Evicting departed viewers in batches lowers the key updates of 600 viewers with 15 joins and 15 leaves a second from 35.4 to 8.5 kbit/s.
 
 At `8b0b940`, of 200 random schedules with distributors (seeds from 10^12 + 6000), 20 violate P5, against 16 of 200 without (from 6000), and none P1 to P4.
 The former also kill, pause, partition and duplicate distributors. Nine of the 20 fail without distributors too; most others miss
 the bound of a join by under a second.
+
+## The restart
+
+**The limit** is the round trips. In `sim`, where nodes compute in no time, with the links of `home-restart` (40 ms to the publisher):
+
+| Step | Done after, ms |
+| --- | --- |
+| Links to relays, roster nodes and distributors, all in parallel | 40 |
+| Their authentication | 85 |
+| Registration: a read, a reservation, its completion and the confirmation | About 290 |
+| The header is at the ingest relay | 310 |
+| Down the tree, a clock request up, and its proof down. The first share and the subscription overlap with that | 510 (p50), 580 (p99) |
+
+That does not depend on the cluster: with 60 relays in 30 zones, 20 seeds have a p50 of 490 to 596 ms and a p99 of 600 to 642. Real processes with 30 viewers take the same.
+Everything above it is the relays' CPU time, and grows with the viewers of one thread, not with the audience. At `ed885890` the ten relays of `home-restart` took 4.0 cores
+in steady state, 2.5 in the silent second, 5.0 in the next, and 8.2 in that of the return. That gave a p50 of 760 to 800 ms.
+
+| Cause | Change | Gain by itself |
+| --- | --- | --- |
+| From 1.1 to 1.5 s into an outage, every viewer asks other relays whether they have the stream | Distributors sign that the publisher is down | Handshakes of 100 simulated viewers: 512 to 19 in an outage of 2 s, and 1,204 to 107 in one of 6 s |
+| The return costs a viewer about 15 sends and 11 received bursts, where 0.4 s of playing cost 6 and 2. Most are repeats on lossy links, which a busy worker omits, but it measures its load too late | A worker raises its send interval when the header arrives, to 25,000 batches a second | 3,000 listeners on one thread of a busy host, p50 / p99 in two runs each: 874 / 1,136 and 692 / 833 ms without, 695 / 781 and 674 / 762 with |
+| A viewer repeated its subscription and cursors at its first key | It does so only for the embedded distributor | One exchange of four; not timed |
+
+**Who may say that the publisher is down?** Not the relay, which could then keep its viewers from the stream. Not the distributor alone, which may be cut off from a
+running publisher. A publisher that no roster majority hears cannot seal, so the distributor states that. A relay could still delay or replay the statements. Wall clocks would bound that only for
+viewers whose clock is right, so a statement counts from a share, whose arrival the viewer knows. After a clean stop, a viewer without the final bundle searches as before.
+The remaining handshakes have not been traced; lost pings at 20% loss are the likely cause.
+
+Not built: relays could hold the viewers' nonces during the outage, so that the proof follows the header. The first share arrives only about 80 ms before the proof does now.
+
+**The failed run** lost three frames that were captured just before the crash, and the bound allows 2.7. The simulator always lost one. Its timers are exact, whereas a real
+bundle's timer drifts against the 20 ms frames, so the bundle waited for up to 20 ms after its second frame. A bundle without video now ends with a frame.
+One or two frames still die with the publisher. About one viewer in twenty also loses its last batch, which no later packet reveals.
+
+## Frames before a pause
+
+When everyone lost the roster, the publisher went on to the generation that it had drawn just afterwards. Only its embedded distributor could release that, so after an outage of 6 s
+viewers had lost up to 0.5 s, and `publish` exited with 0. Counting those frames as undelivered would only report the loss, and a longer wait for the key ends at the freshness window.
+
+A generation that some distributors lack now activates only while the roster view is under 1.25 s old, since their viewers then can get it elsewhere. The price is a pause that starts up to 0.5 s sooner, so
+an outage of 2 to 2.5 s now causes one. Frames can still lack their key if the roster fails while viewers leave a dead distributor (`sim --random 1 --seed 1000000031146`).
+
+Of 150 random schedules with distributors (seeds from 10^12 + 31000), 19 missed P5 before the changes of these two sections and 21 after, and none P1 to P4.
 
 ## Overload
 
@@ -102,7 +139,9 @@ Every relay with viewers gets every distributor's whole updates. `key_scale` wit
 | 1,000,000 | 16 | 63 | 4.3 Mbit/s | 0.9% |
 
 That exceeds the stream itself from 200,000 on, but is at most about 1% of what a relay sends to its viewers. A tree for each zone would tie a session to its zone, so that a failover to another
-needs a handshake. It is not built.
+needs a handshake. The alternative keeps one tree, gives each zone a subtree, and lets relays prune updates under a Merkle signature. With random changes at the rates above, a zone would then need
+8 of an update's 104 nodes, 13 of 258, and 20 of 165. But a relay must fetch the subtree's history before a viewer from another zone gets a key, just when zones fail.
+Both designs slow that failover to save under 1% of a link, so **neither is built.**
 
 ## Review
 
@@ -124,12 +163,11 @@ In the first implementation, a ticket was expanded with the key stream's ID inst
 ## Limits
 
 - The list of distributors is fixed for an incarnation, and the manifest shows their addresses.
-- When everyone loses the roster, the publisher still seals under the generation that it drew just afterwards. Only the embedded distributor has released that, and frames wait only 5 s for a key.
-  Pausing earlier would prevent the loss, but add a pause to outages of 2 to 2.5 s, whose frames now arrive late.
 - A joiner cannot tell a dead distributor from a relay that withholds its key stream, so it may also change its relay.
 - A crashed device's session at an external distributor does not expire by silence, so that subscriber's later joins wait for a keyframe.
 - At `8b0b940`, `sim --random 1 --seed 1000000005070` has 12 s without a frame after both relays have altered and dropped control messages.
   On 20 other seeds, that schedule has one gap of 15 s, and without the distributor one of 5 s. The cause is not known.
+- The 3,000 joins that [waited after 20,000 removals](browser-night.md#five-nights-without-video) are not reproduced: in `sim`, with two distributors and 100 joins a second, the slowest takes 647 ms.
 - The model lacks the lease mode without distributors, and the embedded distributor's view at the draw.
 
 ## Problem
@@ -199,7 +237,7 @@ each distributor, so of two instances the one with the offers wins.
 An incarnation with distributors draws a share every 500 ms, while its own roster view is fresh. The generation is **frozen at birth**: it is
 valid until 2.5 s after the sender's view at the draw. The embedded distributor wraps it at once. An external one probes the roster, and wraps
 it once a majority has answered that probe. A new link gets the shares that a joiner could still need. The sender activates 450 ms after all
-distributors have stored the update, without those that have stored none for 2.5 s. If the active generation expires first, one suffices.
+distributors have stored the update, without those that have stored none for 2.5 s. If the active generation expires first, [one suffices](#frames-before-a-pause).
 
 The sender's view covers manifests. So a revoked or unlisted distributor gets no offer later than 2.5 s after a roster majority has
 stored that manifest, and every share that it holds has expired by then.

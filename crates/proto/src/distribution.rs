@@ -163,6 +163,29 @@ pub struct ShareLabel {
     pub generation: u64,
 }
 
+/// A distributor's statement that neither it nor a roster majority hears a publisher. No relay has new frames then.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PublisherOutage {
+    /// The highest label that the distributor was offered.
+    pub last_share: ShareLabel,
+    /// The time since that offer arrived.
+    pub duration_ms: u32,
+    /// Whether the publisher has stated its end, so that some relay has its final bundle.
+    pub has_ended: bool,
+}
+
+impl PublisherOutage {
+    /// Returns the `extensions` of a key stream's bundle. Their first two bytes state that no rendition is pending.
+    pub fn encode(self) -> Vec<u8> {
+        codec::encode(&([0u8; 2], self))
+    }
+
+    /// Decodes the `extensions` of a key stream's bundle, and ignores further bytes.
+    pub fn decode(extensions: &[u8]) -> Option<Self> {
+        codec::decode_prefix::<([u8; 2], Self)>(extensions).ok().map(|((_, outage), _)| outage)
+    }
+}
+
 /// A viewer with a correctly signed ticket, about which a distributor asks the roster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Applicant {

@@ -52,6 +52,11 @@ pub const RELAY_STALL_TIMEOUT: Duration = SOURCE_TIMEOUT.saturating_add(Duration
 /// Without a new bundle for this long, a viewer tries another relay.
 pub const VIEWER_STALL_TIMEOUT: Duration = RELAY_STALL_TIMEOUT.saturating_add(MAX_SEND_INTERVAL);
 
+/// A roster node that has not heard a channel's publisher for this long tells the channel's key distributors.
+pub const PUBLISHER_SILENCE_TIMEOUT: Duration = Duration::from_millis(HEARTBEAT_INTERVAL_MS * 2);
+/// A relay passes a distributor's statements of a publisher's outage to viewers at this interval.
+pub const OUTAGE_NOTICE_INTERVAL: Duration = Duration::from_millis(HEARTBEAT_INTERVAL_MS * 3);
+
 /// Without a reply to a request for this long, a relay tries another source.
 pub const RELAY_WITHHOLDING_TIMEOUT: Duration = RELAY_STALL_TIMEOUT.saturating_add(HEARTBEAT_INTERVAL);
 /// Without the key of a bundle for this long, a viewer tries another relay.

@@ -37,7 +37,7 @@ pub use membership::{MAX_NODE_COUNT, MembershipError};
 pub use message::{NodeState, NodeStatus, Provenance, PublisherStatus, Refusal};
 #[cfg(feature = "server")]
 pub use node::{RosterConfig, RosterNode, RosterStats};
-pub use observer::RosterObserver;
+pub use observer::{PublisherSilence, RosterObserver};
 pub use protocol::coordinator::{RequestError, RequestId};
 pub use protocol::registration::Takeover;
 pub use register::{Register, SubscriberState};

@@ -384,7 +384,10 @@ impl RosterNode {
                 .answer_probe(now.instant, channel, &request, is_datagram)
                 .map(|reply| self.sign_probe_reply(channel, reply)),
             (Request::Observe { channel, nonce, feed }, Some(Role::Distributor)) => {
-                self.create_probe_reply(now.instant, channel, nonce, Some(&feed), is_datagram).map(Reply::Probe)
+                let Occupancy { is_vacant, has_media, .. } =
+                    self.presence.get_observed_occupancy(now.instant, &channel);
+                let reply = self.create_probe_reply(now.instant, channel, nonce, Some(&feed), is_datagram);
+                reply.map(|reply| Reply::Probe(ProbeReply { is_vacant, has_media, ..reply }))
             }
             _ if is_datagram => return Err(DropReason::UnauthorizedRequest),
             (Request::End { incarnation }, Some(Role::Publisher(channel))) => {

@@ -1,6 +1,6 @@
 //! A key distributor's client of the roster.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use blindrelay_proto::distribution::{Applicant, ClaimKey, Clearance};
@@ -10,8 +10,26 @@ use blindrelay_transport::{Endpoint, Event};
 
 use crate::links::{Change, LinkEvent, NodeLinks};
 use crate::message::{FeedRequest, Reply, Request};
+use crate::protocol::quorum::get_majority;
 use crate::protocol::view::ViewTracker;
 use crate::watcher::{DATAGRAM_LOOKUP_COUNT, PROBE_INTERVAL, WatcherEvent};
+
+/// A report about the publisher counts for this long after its probe. It exceeds the longest round trip of P5.
+const PRESENCE_VALIDITY: Duration = Duration::from_secs(1);
+
+/// What one node has reported about the channel's publisher.
+struct PresenceReport {
+    probe_time: Instant,
+    is_silent: bool,
+    has_ended: bool,
+}
+
+/// What a roster majority knows of a publisher that it does not hear.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PublisherSilence {
+    /// Whether the publisher has stated its end to any of those nodes.
+    pub has_ended: bool,
+}
 
 /// Follows the removals of one channel as a [`RosterWatcher`](crate::RosterWatcher) does, and registers nothing.
 pub struct RosterObserver {
@@ -19,6 +37,8 @@ pub struct RosterObserver {
     links: NodeLinks,
     view: ViewTracker,
     manifests: VecDeque<Signed<Manifest>>,
+    /// The newest report of each slot.
+    presence_reports: BTreeMap<usize, PresenceReport>,
     last_probe: Instant,
     next_probe: Instant,
 }
@@ -29,7 +49,15 @@ impl RosterObserver {
         let links = NodeLinks::for_client(trust, signer, true);
         let mut view = ViewTracker::new(links.get_node_count(), entropy.generate_u64());
         view.enable_claims(claim_key);
-        Self { channel, links, view, manifests: VecDeque::new(), last_probe: Instant::ZERO, next_probe: Instant::ZERO }
+        Self {
+            channel,
+            links,
+            view,
+            manifests: VecDeque::new(),
+            presence_reports: BTreeMap::new(),
+            last_probe: Instant::ZERO,
+            next_probe: Instant::ZERO,
+        }
     }
 
     /// Makes a probe due, and returns the least view time that only this or a later probe can give.
@@ -40,6 +68,14 @@ impl RosterObserver {
         self.view.bind_nonces(binding);
         self.next_probe = now.max(self.last_probe + Duration::from_micros(1));
         self.next_probe
+    }
+
+    /// Returns the publisher's silence, if a majority has recently reported one.
+    pub fn find_publisher_silence(&self, now: Instant) -> Option<PublisherSilence> {
+        let reports =
+            self.presence_reports.values().filter(|it| it.is_silent && now < it.probe_time + PRESENCE_VALIDITY);
+        (reports.clone().count() >= get_majority(self.links.get_node_count()))
+            .then(|| PublisherSilence { has_ended: reports.clone().any(|report| report.has_ended) })
     }
 
     /// Like [`RosterWatcher::check_applicant`](crate::RosterWatcher::check_applicant).
@@ -61,6 +97,7 @@ impl RosterObserver {
     pub fn set_trust(&mut self, now: Now, endpoint: &mut Endpoint, trust: &Trust) {
         if self.links.merge_trust(now.instant, endpoint, trust) >= Change::Address {
             self.view.reset_sources(self.links.get_node_count());
+            self.presence_reports.clear();
         }
     }
 
@@ -73,6 +110,13 @@ impl RosterObserver {
                 self.next_probe = now.instant;
             }
             Some(LinkEvent::Reply { reply: Reply::Probe(reply), is_datagram, .. }) => {
+                let previous_time = self.presence_reports.get(&slot).map(|report| report.probe_time);
+                if let Some(probe_time) =
+                    self.view.get_send_time(reply.nonce).filter(|time| Some(*time) >= previous_time)
+                {
+                    let report = PresenceReport { probe_time, is_silent: reply.is_vacant, has_ended: !reply.has_media };
+                    self.presence_reports.insert(slot, report);
+                }
                 self.view.handle_reply(slot, self.links.has_manifests(reply.manifest), reply, !is_datagram);
             }
             Some(LinkEvent::Manifests(manifests)) => self.manifests.extend(manifests),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use blindrelay_proto::timeouts::VIEW_LEASE;
+use blindrelay_proto::timeouts::{PUBLISHER_SILENCE_TIMEOUT, VIEW_LEASE};
 use blindrelay_proto::{Incarnation, Instant, StreamId};
 
 use crate::message::{Heartbeat, IncarnationRank, ProbeRequest, PublisherStatus};
@@ -163,6 +163,17 @@ impl Presence {
         let may_be_running = now < presence.running_expiry || !is_silent;
         let has_media = !is_unused && !presence.is_test_data && may_be_running;
         Occupancy { is_vacant, has_media, is_superseded: false }
+    }
+
+    /// Returns what a key distributor is told. A node that has never heard the registered publisher reports no vacancy.
+    pub fn get_observed_occupancy(&self, now: Instant, channel: &StreamId) -> Occupancy {
+        let presence = self.channels.get(channel);
+        let heartbeat_time = presence.and_then(|presence| presence.heartbeat).map(|(time, _)| time);
+        Occupancy {
+            is_vacant: heartbeat_time.is_some_and(|time| now >= time + PUBLISHER_SILENCE_TIMEOUT),
+            has_media: presence.is_some_and(|presence| presence.ended < presence.registered),
+            is_superseded: false,
+        }
     }
 
     /// Describes the registered publisher, unless it has ended, or is silent and another one tries to register.

@@ -171,7 +171,7 @@ pub enum KeyStreamMessage {
     Request(Bytes),
     /// The stream does not arrive at the relay. An `Announce` follows when it does again.
     Stalled,
-    /// A signed bundle of the stream that reports a queue, for a viewer whose hello is unanswered.
+    /// A signed bundle of the stream that reports a queue, for a viewer whose hello is unanswered, or an outage of the publisher.
     Heartbeat(Bytes),
 }
 

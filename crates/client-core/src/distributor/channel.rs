@@ -271,6 +271,9 @@ impl Node for Channel {
         if let Some(broadcast) = &mut self.broadcast {
             self.observer.release_claims(now.instant, |it| broadcast.sender.distributor.has_session(it));
             self.observer.advance(now, &mut self.connection.endpoint);
+            broadcast
+                .sender
+                .set_roster_silence(self.observer.find_publisher_silence(now.instant).map(|it| it.has_ended));
             broadcast.advance(now, &mut self.connection);
         }
         self.connection.endpoint.advance(now, outbox);

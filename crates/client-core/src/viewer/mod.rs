@@ -17,6 +17,7 @@ use std::ops::Range;
 
 use blindrelay_e2ee::{Announcement, BroadcastReceiver, KeyStreamRequest, Position, split_hello};
 use blindrelay_proto::time::find_earliest;
+use blindrelay_proto::timeouts::OUTAGE_NOTICE_INTERVAL;
 use blindrelay_proto::{
     Bootstrap, Counters, Delegated, Entropy, Incarnation, Instant, Node, Now, Outbox, Route, StreamHeader, Trust,
     TrustError, ViewerAccess,
@@ -329,7 +330,12 @@ impl ViewerNode {
                 self.receiver.handle_key_stream_stall(distributor)
             }
             Message::KeyStream(_, KeyStreamMessage::Heartbeat(bytes)) => {
-                self.receiver.handle_key_stream_heartbeat(now, &bytes)
+                // Another relay may have the final bundle.
+                if let Some((outage, time)) = self.receiver.handle_key_stream_heartbeat(now, &bytes)
+                    && !(outage.has_ended && self.get_unfinished_incarnation().is_some())
+                {
+                    self.connection.selector.excuse_stall(time + OUTAGE_NOTICE_INTERVAL);
+                }
             }
             Message::SourceLost | Message::CrowdSourceLost => {
                 let is_crowded = message == Message::CrowdSourceLost;

@@ -102,7 +102,10 @@ impl ViewerNode {
                 }),
                 ReceiverEvent::Admitted => {
                     self.first_admission.get_or_insert(now.instant);
-                    self.send_subscriptions();
+                    // An external distributor's key changes nothing that the relays were told.
+                    if self.receiver.key_cursor().is_some() || self.receiver.get_distributor().is_none() {
+                        self.send_subscriptions();
+                    }
                 }
             }
         }

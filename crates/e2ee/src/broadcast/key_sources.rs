@@ -10,13 +10,14 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use blindrelay_proto::distribution::{Distribution, Health, HealthSet, ShareLabel};
+use blindrelay_proto::distribution::{Distribution, Health, HealthSet, PublisherOutage, ShareLabel};
 use blindrelay_proto::key_update::KeySlice;
 use blindrelay_proto::time::{MAX_CLOCK_RATE, MIN_CLOCK_RATE};
 use blindrelay_proto::{Bundle, Delegated, DistributorId, Instant, KeyCursor, Now, StreamHeader, Trust};
 
 use super::context::{Context, KeyStreamRequest};
 use super::offer::SHARE_LIFETIME;
+use super::outage_clock::OutageClock;
 use super::path::SliceError;
 use super::session::{Session, SessionEvent};
 use super::signal::{Grant, GrantedKeys, PublisherSignal, Refusal, ViewerMessage};
@@ -98,6 +99,7 @@ pub struct KeySources {
     wait: Duration,
     last_bundle_at: Option<Instant>,
     next_hint_time: Instant,
+    outage_clock: OutageClock,
     /// The shares that no subscription has taken, with their arrival. They are boxed so that no move leaves a copy.
     shares: VecDeque<(Instant, ShareLabel, Box<SecretKey>)>,
 }
@@ -238,16 +240,24 @@ impl KeySources {
         self.sources.iter_mut().filter(|source| source.id == id).for_each(|source| source.is_stalled = true);
     }
 
-    /// Applies the admission delay in `bytes`, if that is a heartbeat of an open key stream.
-    pub fn handle_heartbeat(&mut self, now: Instant, bytes: &[u8], context: &Context) {
-        let Ok(bundle) = Bundle::decode(bytes) else { return };
+    /// Applies the admission delay in `bytes`, if that is a heartbeat of an open key stream. Returns the outage of the
+    /// publisher that it states, and until when that is known to have lasted.
+    pub fn handle_heartbeat(
+        &mut self,
+        now: Instant,
+        bytes: &[u8],
+        context: &Context,
+    ) -> Option<(PublisherOutage, Instant)> {
+        let (bundle, mut outage) = (Bundle::decode(bytes).ok()?, None);
         for (header, session) in self.sources.iter_mut().filter_map(|source| source.incarnation.as_deref_mut()) {
             if header.get_unverified().incarnation.number == bundle.incarnation
                 && context.verify_bundle(header.get_unverified(), &bundle, bytes)
             {
                 session.record_bundle(now, &bundle);
+                outage = PublisherOutage::decode(bundle.extensions);
             }
         }
+        outage.and_then(|outage| Some((outage, self.outage_clock.find_outage_time(now, &outage)?)))
     }
 
     /// Records an authentic `bundle` of the followed `header`, and opens the next source if the open ones have failed.
@@ -340,6 +350,7 @@ impl KeySources {
                 context.output.counters.increment("share_queue_full");
             }
             self.shares.push_back((now, *label, Box::new(share.clone())));
+            self.outage_clock.record_share(now, *label);
             self.record_delivery(now, rank, *label, context);
         }
     }

@@ -2,9 +2,11 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
-use blindrelay_proto::distribution::{Applicant, Clearance};
+use blindrelay_proto::distribution::{Applicant, Clearance, PublisherOutage, ShareLabel};
 use blindrelay_proto::time::find_earliest;
+use blindrelay_proto::timeouts::PUBLISHER_SILENCE_TIMEOUT;
 use blindrelay_proto::{
     Bundle, DistributorId, Entropy, Identity, Instant, Now, Route, StreamHeader, StreamId, StreamKind,
 };
@@ -15,6 +17,9 @@ use super::offer::{DistributorReport, Offer};
 use super::origin::StreamOrigin;
 use super::share_store::ShareStore;
 use crate::audit::{KeyLog, SecretName};
+
+/// A longer outage of the publisher is not stated. That bounds the effect of a statement that lacks the publisher's end.
+const MAX_STATED_OUTAGE: Duration = Duration::from_secs(60);
 
 /// One incarnation of a key stream. Its sessions outlast the channel's publishers.
 pub struct KeyStreamSender {
@@ -27,6 +32,10 @@ pub struct KeyStreamSender {
     reports: VecDeque<DistributorReport>,
     /// The highest `may_refuse_keyframe` that was reported since the newest offer.
     reported_admission: Option<bool>,
+    /// The highest label that was offered, and its first arrival.
+    last_offer: Option<(ShareLabel, Instant)>,
+    /// Present while a roster majority hears no publisher: whether that has stated its end.
+    roster_silence: Option<bool>,
 }
 
 impl KeyStreamSender {
@@ -42,6 +51,8 @@ impl KeyStreamSender {
             bundle_count: 0,
             reports: VecDeque::new(),
             reported_admission: None,
+            last_offer: None,
+            roster_silence: None,
         }
     }
 
@@ -55,8 +66,24 @@ impl KeyStreamSender {
         self.distributor.auditor.log_secret(SecretName::Share(offer.label), &*offer.share);
         // Viewers get their clock proofs from the publisher.
         self.distributor.record_clock_proof(now.instant);
+        if self.last_offer.is_none_or(|(label, _)| label < offer.label) {
+            self.last_offer = Some((offer.label, now.instant));
+        }
         self.shares.insert_offer(now.instant, offer, required_view);
         self.reported_admission = None;
+    }
+
+    /// States whether a roster majority hears no publisher, with `Some(true)` if that has stated its end.
+    pub fn set_roster_silence(&mut self, has_ended: Option<bool>) {
+        self.roster_silence = has_ended;
+    }
+
+    /// Returns the outage that the bundle of `now` states.
+    fn find_outage(&self, now: Instant) -> Option<PublisherOutage> {
+        let (has_ended, (last_share, offered_at)) = self.roster_silence.zip(self.last_offer)?;
+        let duration =
+            Some(now - offered_at).filter(|it| (PUBLISHER_SILENCE_TIMEOUT..MAX_STATED_OUTAGE).contains(it))?;
+        Some(PublisherOutage { last_share, duration_ms: duration.as_millis() as u32, has_ended })
     }
 
     /// Records that every removal confirmed before `view_time` was passed to [`Distributor::handle_revocations`].
@@ -100,11 +127,13 @@ impl StreamOrigin for KeyStreamSender {
     fn finish_bundle(&mut self, now: Now) -> Bytes {
         self.bundle_count += 1;
         let header = self.distributor.header();
+        let extensions = self.find_outage(now.instant).map(PublisherOutage::encode).unwrap_or_default();
         let mut bundle = Bundle {
             incarnation: header.incarnation.number,
             sequence: self.bundle_count,
             generation: self.distributor.stored_generation(),
             heartbeat: Some(self.distributor.create_heartbeat(now)),
+            extensions: &extensions,
             ..Bundle::default()
         };
         bundle.sign(&header.channel, &self.identity);

@@ -11,6 +11,7 @@ mod key_stream;
 mod limits;
 mod offer;
 mod origin;
+mod outage_clock;
 mod path;
 mod question;
 mod receiver;

@@ -5,7 +5,7 @@ mod questions;
 use std::sync::Arc;
 
 use blindrelay_proto::clock_proof::{ClockNonce, ClockProof};
-use blindrelay_proto::distribution::ShareLabel;
+use blindrelay_proto::distribution::{PublisherOutage, ShareLabel};
 use blindrelay_proto::time::{MAX_CLOCK_RATE, find_earliest};
 use blindrelay_proto::{
     Bundle, ChannelSecret, Counters, Delegated, DistributorId, Entropy, Identity, Incarnation, Instant, KeyCursor, Now,
@@ -372,9 +372,13 @@ impl BroadcastReceiver {
         self.sources.handle_stall(distributor);
     }
 
-    /// Processes a key stream's `heartbeat`, which explains why a hello has no reply yet.
-    pub fn handle_key_stream_heartbeat(&mut self, now: Now, heartbeat: &[u8]) {
-        self.sources.handle_heartbeat(now.instant, heartbeat, &self.context);
+    /// Processes a key stream's `heartbeat`, which explains why a hello has no reply yet, or why no bundle arrives.
+    /// Returns a stated outage of the followed incarnation, and until when that is known to have lasted.
+    pub fn handle_key_stream_heartbeat(&mut self, now: Now, heartbeat: &[u8]) -> Option<(PublisherOutage, Instant)> {
+        // A viewer that joined during the outage does not know when the last share was offered.
+        let number = self.get_newest_key().filter(|_| self.announced.is_none()).map(|key| key.incarnation);
+        (self.sources.handle_heartbeat(now.instant, heartbeat, &self.context))
+            .filter(|(outage, _)| Some(outage.last_share.incarnation) == number)
     }
 
     /// Returns the nonce of the next clock request for the relay.

@@ -16,7 +16,7 @@ use crate::epoch::{Epoch, derive_generation_secret};
 use crate::wrap::SecretKey;
 
 /// The interval between two generations.
-const DRAW_INTERVAL: Duration = Duration::from_millis(500);
+pub(super) const DRAW_INTERVAL: Duration = Duration::from_millis(500);
 /// A distributor counts as silent from this many draws without a report. That is 1.5 s after the first of them, and shortly
 /// before the last generation that its viewers have expires.
 const SILENT_DRAW_COUNT: u32 = 4;

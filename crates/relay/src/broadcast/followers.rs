@@ -1,6 +1,8 @@
 //! The viewers of a key stream. Their links belong to the channel's media stream, and they get no bundles of this one.
 
-use blindrelay_proto::{DistributorId, Route};
+use blindrelay_proto::distribution::PublisherOutage;
+use blindrelay_proto::timeouts::{HEARTBEAT_INTERVAL, OUTAGE_NOTICE_INTERVAL};
+use blindrelay_proto::{Bundle, DistributorId, Route};
 use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::{KeyStreamMessage, Message};
 use blindrelay_transport::LinkId;
@@ -52,6 +54,21 @@ impl Broadcast {
             (None, _) => has_fault.then_some(Message::SourceLost),
             (Some(distributor), true) => Some(Message::KeyStream(distributor, KeyStreamMessage::Stalled)),
             (Some(_), false) => self.content.as_ref().map(|content| content.create_announcement()),
+        }
+    }
+
+    /// Passes the verified `bundle`, whose encoding is `bytes`, to the followers if it states an outage of the publisher.
+    /// They would otherwise all handshake with other relays.
+    pub(super) fn report_publisher_outage(&mut self, context: &mut Context<'_>, bundle: &Bundle<'_>, bytes: &Bytes) {
+        let now = context.now.instant;
+        if let Some(distributor) = self.distributor
+            && now >= self.next_outage_notice
+            && PublisherOutage::decode(bundle.extensions).is_some()
+        {
+            // Jitter must not defer a notice to the next heartbeat.
+            self.next_outage_notice = now + (OUTAGE_NOTICE_INTERVAL - HEARTBEAT_INTERVAL / 2);
+            let message = Message::KeyStream(distributor, KeyStreamMessage::Heartbeat(bytes.clone()));
+            self.audience.send_to_all(context.endpoint, &message);
         }
     }
 

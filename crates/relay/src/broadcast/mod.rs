@@ -18,6 +18,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use blindrelay_proto::time::find_earliest;
+use blindrelay_proto::timeouts::MAX_SEND_INTERVAL;
 use blindrelay_proto::{Contact, Delegated, DistributorId, Incarnation, Instant, StreamHeader, StreamId};
 use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::{Admission, Message, RelayStatus, Start, Supply, get_home_steering};
@@ -42,6 +43,9 @@ const LINGER_DURATION: Duration = Duration::from_secs(2);
 const INCOMPLETE_LINGER_DURATION: Duration = Duration::from_secs(30);
 /// An ended stream is kept this long after its final bundle, for viewers that were offline at the end.
 const ENDED_LINGER_DURATION: Duration = Duration::from_secs(600);
+/// The batches per second with which a worker starts a new incarnation. Each viewer's subscription and clock proof take
+/// about as much time as a second of its batches, and the measured utilization would show that too late.
+const MAX_RESTART_BATCH_RATE: f64 = 25_000.0;
 
 pub struct Broadcast {
     stream: StreamId,
@@ -72,6 +76,8 @@ pub struct Broadcast {
     were_keys_withheld: bool,
     /// When a standby relay that the publisher feeds next checks whether it has a parent.
     next_parent_check: Instant,
+    /// When the followers of a key stream may next get a statement of the publisher's outage.
+    next_outage_notice: Instant,
     unused_since: Option<Instant>,
     /// When the unused stream last arrived incomplete.
     last_incomplete: Instant,
@@ -100,6 +106,7 @@ impl Broadcast {
             is_stalled: false,
             were_keys_withheld: false,
             next_parent_check: now,
+            next_outage_notice: now,
             unused_since: None,
             last_incomplete: Instant::ZERO,
         }
@@ -385,6 +392,10 @@ impl Broadcast {
                 let end = Message::create_newest_bundle(&self.stream, bundle);
                 self.audience.send_to_all(context.endpoint, &end);
                 self.previous_end = Some((previous.incarnation(), end));
+            }
+            if signed.get_unverified().get_distribution().is_some() {
+                let interval = Duration::from_secs_f64(self.audience.len() as f64 / MAX_RESTART_BATCH_RATE);
+                context.endpoint.raise_send_interval(interval.min(MAX_SEND_INTERVAL));
             }
             let content = self.content.insert(Content::new(signed));
             self.audience.send_to_all(context.endpoint, &content.create_announcement());

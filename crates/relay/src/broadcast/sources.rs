@@ -78,6 +78,7 @@ impl Broadcast {
         if bundle.heartbeat.is_some_and(|heartbeat| heartbeat.admission_delay_ms > 0) {
             self.report_admission_delay(context, bytes);
         }
+        self.report_publisher_outage(context, &bundle, bytes);
         if self.neighbors.get(&link).is_some_and(Neighbor::is_standby_publisher) && now >= self.next_parent_check {
             self.next_parent_check = now + HEARTBEAT_INTERVAL;
             // The ingest relay may be cut off from the other relays too.

@@ -6,12 +6,16 @@ use blindrelay_proto::distribution::{ChannelRoot, Distribution};
 
 use super::*;
 
+fn create_distributed_kind() -> StreamKind {
+    let secret = ChannelRoot::derive(&Identity::generate(&mut Entropy::from_seed(1))).derive_channel_secret(&CHANNEL);
+    let distributors = vec![blindrelay_proto::DistributorId([1; 4])];
+    StreamKind::DistributedMedia(Distribution { secret_id: secret.compute_id(), distributors })
+}
+
 #[test]
 fn lost_clock_request_is_repeated_twice_and_answered_once() {
     let mut network = Network::new();
-    let secret = ChannelRoot::derive(&Identity::generate(&mut Entropy::from_seed(1))).derive_channel_secret(&CHANNEL);
-    let distributors = vec![blindrelay_proto::DistributorId([1; 4])];
-    let kind = StreamKind::DistributedMedia(Distribution { secret_id: secret.compute_id(), distributors });
+    let kind = create_distributed_kind();
     let (publisher, identity, _) = network.connect_publisher_of_kind(kind.clone());
     let viewer = network.connect_viewer();
     network.send_message(viewer, &Message::ClockRequest([7; 32]));
@@ -29,4 +33,13 @@ fn lost_clock_request_is_repeated_twice_and_answered_once() {
     let is_answer =
         |message: &&Message| matches!(message, Message::ClockProof(it) if it.nonce == [7; 32] && it.verify(&header));
     assert_eq!(network.find_messages(viewer).filter(is_answer).count(), 1);
+}
+
+#[test]
+fn new_incarnation_raises_the_send_interval_before_its_audience_requests_proofs() {
+    let mut network = Network::with_viewer_limit(200);
+    (0..200).for_each(|_| _ = network.connect_viewer());
+    assert!(network.relay.get_stats().send_interval < Duration::from_millis(3));
+    network.connect_publisher_of_kind(create_distributed_kind());
+    assert!(network.relay.get_stats().send_interval > Duration::from_millis(7));
 }

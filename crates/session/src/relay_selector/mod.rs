@@ -383,6 +383,11 @@ impl RelaySelector {
         self.find_link_mut(link).into_iter().for_each(|link| link.monitor.stall_start = now);
     }
 
+    /// Counts the lag of all links from `time` at the earliest, because the stream's publisher is known to be down.
+    pub fn excuse_stall(&mut self, time: Instant) {
+        self.links.iter_mut().for_each(|link| link.monitor.stall_start = link.monitor.stall_start.max(time));
+    }
+
     /// Gives the relay at `link`, which reports a fault of its own source, time to repair it: one more stall timeout,
     /// and a longer comparison. Earlier comparisons say nothing about this fault.
     pub fn handle_source_fault(&mut self, now: Instant, link: LinkId, is_crowded: bool) {

@@ -241,6 +241,9 @@ impl RelaySelector {
         let rtt = self.links.iter().map(|link| link.monitor.status.rtt).min().unwrap_or_default();
         self.search.next_round = now + interval.max(min_interval).max(rtt.min(MAX_SEND_INTERVAL * 2) * 5 / 4);
         self.search.round_count += 1;
+        if is_interrupted && self.search.round_count == 1 {
+            endpoint.counters_mut().increment("stall_search");
+        }
 
         let (race_count, open_count) = (self.role.get_race_count(), self.count_open_attempts());
         let overdue_count = self.open_attempts().filter(|attempt| self.is_overdue(now, attempt)).count();

@@ -59,6 +59,58 @@ fn mixed_audience_outlasts_a_restart_with_removals() {
     );
 }
 
+/// Without the distributors' statements, each of the 40 viewers searches. Lost pings still make a few do so.
+#[test]
+fn viewers_search_for_no_relay_while_the_publisher_is_down() {
+    let scenario = create_broadcast(
+        "distributor_count = 2",
+        "viewer_count = 40",
+        "event = [{ at_s = 10, action = 'kill', target = 'publisher:b', duration_s = 6 }]\n\
+         [expect]\n'viewers.restart_resume_ms.max' = { max = 1200 }",
+    );
+    assert_seeds_pass(&scenario, 10, |scenario| {
+        let mut report = simulate(scenario, &FaultConfig::default()).report;
+        let search_count = report.counters["viewer"].get("stall_search").copied().unwrap_or(0);
+        report.errors.extend((search_count > 8).then(|| format!("stall_search = {search_count}")));
+        report
+    });
+}
+
+#[test]
+fn viewers_leave_a_relay_that_misses_the_publishers_return() {
+    assert_broadcast_passes(
+        "distributor_count = 2",
+        "viewer_count = 30",
+        "event = [{ at_s = 8, action = 'kill', target = 'publisher:b', duration_s = 4 },\n\
+                  { at_s = 10, action = 'partition', target = 'relay:random', peer = 'relay:others', duration_s = 10 }]",
+    );
+}
+
+/// The roster still hears the publisher, so the distributors state no outage.
+#[test]
+fn viewers_leave_a_cut_off_relay_while_the_distributors_lack_the_publisher() {
+    assert_broadcast_passes(
+        "distributor_count = 2",
+        "viewer_count = 30",
+        "event = [{ at_s = 6, action = 'partition', target = 'publisher:b', peer = 'distributor:all', duration_s = 16 },\n\
+                  { at_s = 13, action = 'partition', target = 'relay:random', peer = 'relay:others', duration_s = 8 }]",
+    );
+}
+
+/// At this rate of joins nearly every batch of clock requests is sent, so a higher one adds nothing.
+#[test]
+fn eight_distributors_and_their_joiners_take_under_200_kbps_of_the_uplink() {
+    let [media_kbps, total_kbps] = [(0, 0), (8, 60)].map(|(distributor_count, change_rate)| {
+        let scenario = create_broadcast(
+            &format!("distributor_count = {distributor_count}"),
+            &format!("viewer_count = 60, joins_per_s = {change_rate}, leaves_per_s = {change_rate}"),
+            "",
+        );
+        simulate(&scenario, &FaultConfig::default()).report.publisher.uplink_kbps.unwrap()
+    });
+    assert!(total_kbps - media_kbps < 200.0, "{total_kbps} kbit/s against {media_kbps}");
+}
+
 #[test]
 fn second_instance_of_a_distributor_breaks_no_promise() {
     assert_broadcast_passes(
@@ -146,7 +198,8 @@ fn removal_behind_a_long_queue_is_confirmed() {
 /// The outages start at each phase of the 500 ms between two shares, so some distributors release a share that others cannot.
 #[test]
 fn frames_from_the_start_of_a_long_roster_outage_get_their_key() {
-    for (distributor_count, start_ms) in [1, 3].into_iter().flat_map(|n| (5000..5500).step_by(50).map(move |t| (n, t))) {
+    for (distributor_count, start_ms) in [1, 3].into_iter().flat_map(|n| (5000..5500).step_by(50).map(move |t| (n, t)))
+    {
         let at_s = f64::from(start_ms) / 1000.0;
         let scenario = create_broadcast(
             &format!("distributor_count = {distributor_count}"),
