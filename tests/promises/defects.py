@@ -30,6 +30,8 @@ def list_defects(events: list[Event]) -> list[tuple[str, str, list[Event]]]:
     def select_period(selected: list[Event], end_time: float) -> list[Event]:
         return [event for event in selected if end_time - 3.1 < event["time"] < end_time]
 
+    plain_fault: Event = {"kind": "fault", "name": "", "action": "kill", "outage": ""}
+    plain_fault |= {"start_time": last_time - 4, "time": last_time}
     stale_frame: Event = {"receiver": "late", "time": judge.sent[audio[0]["digest"]]["time"] + 10.1}
     late_receiver: Event = {"kind": "receiver", "sender": "publisher", "dependencies": [], **stale_frame}
     return [
@@ -42,6 +44,7 @@ def list_defects(events: list[Event]) -> list[tuple[str, str, list[Event]]]:
         ("late join", "P5: audio_join_s", [*events, late_receiver | {"time": last_time - 3}]),
         ("gap in the audio", "P5: audio_wait_s", remove_events(select_period(audio, last_time))),
         ("gap in the video", "P5: video_wait_s", remove_events(select_period(video, last_time))),
+        ("gap during a fault", "P5: audio_wait_s", [*remove_events(select_period(audio, last_time)), plain_fault]),
         ("undecodable video", "P5: video_undecoded", remove_events(keyframes[5::10])),
         ("crash", "Exit", [*events, {"kind": "exit", "time": last_time, "process": VIEWER, "exit_code": 4}]),
         (

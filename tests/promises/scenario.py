@@ -40,7 +40,7 @@ def record_receiver(name: str, sender: str, dependencies: list[str], **fields: o
 
 
 def start_viewer(name: str, subscriber: str, host: str = "viewers", browser: str = "", flags: str = "") -> None:
-    dependencies = [host, browser, "publisher", "roster"]
+    dependencies = [host, browser or name, "publisher", "roster"]
     record_receiver(name, "publisher", dependencies, subscriber=subscriber, is_tcp=host == "firewalled")
     if browser:
         processes[browser].send_line(f"open {name} {subscriber}.ticket")
