@@ -76,24 +76,27 @@ fn viewers_search_for_no_relay_while_the_publisher_is_down() {
     });
 }
 
+/// The relay still passes on the key streams' statements, so only their end starts the search.
 #[test]
-fn viewers_leave_a_relay_that_misses_the_publishers_return() {
+fn viewers_leave_a_relay_that_withholds_the_publishers_return() {
     assert_broadcast_passes(
         "distributor_count = 2",
         "viewer_count = 30",
         "event = [{ at_s = 8, action = 'kill', target = 'publisher:b', duration_s = 4 },\n\
-                  { at_s = 10, action = 'partition', target = 'relay:random', peer = 'relay:others', duration_s = 10 }]",
+                  { at_s = 10, action = 'tamper', target = 'relay:random', mode = 'delay', \
+                    percent = 100, replace = true, duration_s = 10 }]",
     );
 }
 
 /// The roster still hears the publisher, so the distributors state no outage.
 #[test]
-fn viewers_leave_a_cut_off_relay_while_the_distributors_lack_the_publisher() {
+fn viewers_leave_a_withholding_relay_while_the_distributors_lack_the_publisher() {
     assert_broadcast_passes(
         "distributor_count = 2",
         "viewer_count = 30",
         "event = [{ at_s = 6, action = 'partition', target = 'publisher:b', peer = 'distributor:all', duration_s = 16 },\n\
-                  { at_s = 13, action = 'partition', target = 'relay:random', peer = 'relay:others', duration_s = 8 }]",
+                  { at_s = 13, action = 'tamper', target = 'relay:random', mode = 'delay', \
+                    percent = 100, replace = true, duration_s = 8 }]",
     );
 }
 
