@@ -66,6 +66,8 @@ A file of 17 kB took 55 s in a loaded browser. The pacer halved its rate at ever
 | Allow twice the jitter | 1,176 to 1,386 | 680 to 700 | 833 to 1,166 |
 | **The same, growing by 3% within the allowance** | 560 to 1,050 | 140 to 180 | 8 to 12 |
 
+[A later pacer](reliable-call-data.md#the-pacer) replaced these rules.
+
 ## Firefox
 
 Its page froze in 4 of 6 test runs, with the main thread waiting on a lock. After the page stopped reading `AudioContext.outputLatency`, 5 of 5 passed.

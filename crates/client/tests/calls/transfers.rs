@@ -240,7 +240,6 @@ fn transfer_stays_within_the_rate_that_audio_leaves() {
 
 /// Alone, the audio needs half of the round trip and one step of 20 ms.
 #[test]
-#[should_panic(expected = "the transfer delays the audio")]
 fn transfer_adds_under_100_ms_to_the_delay_of_the_audio() {
     for bandwidth_kbps in [2000.0, 1500.0, 1000.0, 700.0] {
         let link = LinkProfile { bandwidth_kbps, rtt_ms: 40.0, ..LinkProfile::default() };
@@ -264,9 +263,19 @@ fn transfer_beside_audio_does_not_take_jitter_for_a_queue() {
 }
 
 #[test]
-#[should_panic(expected = "the transfer gets only")]
 fn transfer_beside_audio_keeps_its_rate_under_heavy_jitter() {
     check_transfer_under_jitter(150.0);
+}
+
+/// The queue of 200 ms overflows before it stands out from the jitter.
+#[test]
+#[should_panic(expected = "the transfer delays the audio")]
+fn transfer_under_heavy_jitter_does_not_fill_a_narrow_link() {
+    for seed in 0..40 {
+        let link = LinkProfile { bandwidth_kbps: 300.0, rtt_ms: 40.0, jitter_ms: 150.0, ..LinkProfile::default() };
+        let [_, _, delay_ms] = measure_transfer_beside_audio(link, seed);
+        assert!(delay_ms <= 400, "seed {seed}: the transfer delays the audio to {delay_ms} ms");
+    }
 }
 
 fn count_missing_frames(network: &Network, receiver: usize) -> u64 {

@@ -343,7 +343,7 @@ impl CallSession {
 
     /// Limits the bytes per second of the transfers that are paced beside live media.
     pub fn set_max_transfer_rate(&mut self, rate: Option<f64>) {
-        self.slot.transfers.sender.window.max_rate = rate;
+        self.slot.transfers.sender.window.pacer.max_rate = rate;
     }
 
     /// Records that the frames take another path from now on, whose round trip may be longer.

@@ -5,6 +5,7 @@
 
 mod endpoint;
 mod format;
+mod pacer;
 mod receiver;
 mod send_queue;
 mod sender;

@@ -328,7 +328,7 @@ impl TransferSender {
             stream.flight.push_back(Transmission { counter, index, length, seal_time: now, flight_length });
             stream.flight_length += length;
             if is_paced {
-                self.window.record_paced_segment(now, length);
+                self.window.pacer.record_segment(now, length);
             }
         }
         Some(length)
