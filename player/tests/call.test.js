@@ -1,4 +1,4 @@
-// Calls between the built pages and the command, against real processes. No test asserts a duration.
+// Calls between the built pages and the command, against real processes. Only the test of P5's bound asserts a duration.
 
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
@@ -20,6 +20,10 @@ import {
 } from "./call-page.js";
 import { BINARY, Cluster, PLAYER_DIRECTORY, Process, waitUntil } from "./cluster.js";
 import { ImpairedPath } from "./path.js";
+import { installProbes, listIntervals, readRecords } from "./probes.js";
+
+/** The bound of P5. */
+const MAX_RESUME_DURATION_MS = 3000;
 
 const [sourceBrowser, reporterBrowser] = await Promise.all([launchChromium(SOURCE), launchChromium(REPORTER)]);
 after(() => Promise.all([sourceBrowser.close(), reporterBrowser.close()]));
@@ -153,6 +157,35 @@ test("two pages talk, mute, share, write and send a file, through the loss of th
   await desk.waitForState("waiting", "Ready for calls");
   await desk.waitForText("#call-list", "Talked for");
   assert.equal(await desk.page.isVisible("#chat"), false);
+});
+
+test("sound and picture resume in both directions within 3 s of their relay's death", async (context) => {
+  const cluster = await startCallCluster(context, 2);
+  cluster.workerSuffix = `(${installProbes})();`;
+  const desk = (await CallPage.openDesk(reporterBrowser, cluster)).closeAfter(context);
+  const source = (await CallPage.open(sourceBrowser, await desk.createLink("Ada"))).closeAfter(context);
+  await Promise.all([source, desk].map(({ page }) => page.evaluate(installProbes)));
+  await source.connectCall(desk, "Ada");
+  await Promise.all([source.pressButton("Turn on camera"), desk.pressButton("Turn on camera")]);
+  await Promise.all([source.waitForColors(REPORTER.colors), desk.waitForColors(SOURCE.colors)]);
+
+  const { relay: address } = await source.getCallStatistics();
+  const relay = cluster.relays.find(({ port }) => address.endsWith(`:${port}`));
+  assert.ok(relay, address);
+  await Promise.all([relay.process?.stopProcess(), relay.gateway?.stopProcess()]);
+  const killTime = Date.now();
+  for (const [name, party] of Object.entries({ source, desk })) {
+    for (const expectedKind of ["arrived", "shown"]) {
+      const listTimes = async () =>
+        (await readRecords(party)).flatMap(([kind, time]) => (kind === expectedKind && time > killTime ? [time] : []));
+      const times = await waitUntil(listTimes, (times) => Number(times.at(-1)) > killTime + 2 * MAX_RESUME_DURATION_MS);
+      const maxGapMs = Math.max(...listIntervals([killTime, ...times]));
+      context.diagnostic(`${name}, ${expectedKind}: maxGapMs is ${maxGapMs}`);
+      assert.ok(maxGapMs <= MAX_RESUME_DURATION_MS, `${name}, ${expectedKind}: maxGapMs is ${maxGapMs}`);
+    }
+  }
+  await Promise.all([source.waitForTone(REPORTER.toneHz), desk.waitForTone(SOURCE.toneHz)]);
+  await Promise.all([source.waitForColors(REPORTER.colors), desk.waitForColors(SOURCE.colors)]);
 });
 
 test("the two links of `dev` make a call", async (context) => {

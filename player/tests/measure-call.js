@@ -44,6 +44,7 @@ const { values: options } = parseArgs({
   },
 });
 
+const fileBytes = randomBytes(Number(options.file ?? 0) * 1e6);
 const [cluster, path] = [new Cluster(), new ImpairedPath()];
 const browsers = await Promise.all([
   options.firefox ? launchFirefox(SOURCE.toneHz) : launchChromium(SOURCE, "640x360"),
@@ -53,6 +54,7 @@ try {
   path.oneWayDelayMs = Number(options["round-trip"]) / 2;
   await path.startCluster(cluster, 2);
   await cluster.startCallSites();
+  await writeFile(join(cluster.directory, "file"), fileBytes);
   cluster.workerSuffix = `(${installProbes})();`;
   const desk = await CallPage.openDesk(browsers[1], cluster);
   Object.assign(path, { lossPercent: Number(options.loss), uplinkKbps: Number(options.uplink) });
@@ -78,7 +80,6 @@ try {
     await desk.getCallStatistics(),
   ];
   if (options.file) {
-    await writeFile(join(cluster.directory, "file"), randomBytes(Number(options.file) * 1e6));
     await source.page.setInputFiles("#attachment", join(cluster.directory, "file"));
     await desk.pressButton("Receive");
   }
@@ -92,7 +93,7 @@ try {
     .then(Boolean, () => false);
   const [end, byteCount, { playout }] = [Date.now(), path.byteCounts.uplink, await desk.getCallStatistics()];
   const fileLength = isSaved
-    ? Number(options.file) * 1e6
+    ? fileBytes.length
     : await desk.page.evaluate(() => document.querySelector("progress")?.value);
   await sleep(AUDIO_DEADLINE_MS);
 
@@ -133,6 +134,7 @@ try {
       ...summarizeVideo(received, start, end),
     }),
     ...(options.file && { fileKbps: getKbps(Number(fileLength)) }),
+    ...(isSaved && { isFileIntact: fileBytes.equals(await desk.saveFile("file")) }),
     errors: [...source.errors, ...desk.errors],
   };
   console.log(JSON.stringify(result));
