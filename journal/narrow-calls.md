@@ -88,6 +88,8 @@ audio of the outage. With that change of port, the slowest simulated call took 5
 No gain: fewer copies of pings, limiting the answers to media requests, staying on the path for 600 ms, leaving a path at `Unbridged`, and a backoff of the
 reporter's moves (2.2 s at worst). A probe timer that waits for the transmission helped the sweep at first, but delayed the video after a dip to 60 kbit/s, and was removed.
 With 5% loss as well, a tenth of the calls still took over 1 s, and the slowest 1.6 s, before the change for the port.
+With that change, 47 of 200 such calls take over 1 s, and the slowest 2 s. In the one whose trace was read, the audio was back at once, but 0.4 to 0.7 s late, and the outage's losses made the call
+change its relay five times. Keeping the path for 2 s after an outage left 33 to 45 of 200, with single calls of 2.2 to 3.3 s, and was not kept.
 
 ## Beside a download
 
@@ -120,10 +122,54 @@ The rest of the bound is the other direction's queue, which no end-to-end eviden
   A fixed limit kept one transfer at 56 kbit/s of 2,000, because jitter spreads trains and a link that is never filled measures no more. So it grows slowly, and ends at 20 ms of jitter.
 - **Failed:** taking the delay at the lowest rate as a transfer's baseline gave it 130 to 820 kbit/s under 150 ms of jitter, but delayed the audio by up to 940 ms. With the limit above it got 19 to 228.
 
+## Distant parties
+
+With round trips of 0.85 s to the relays, 88% of the audio was stale, although the bound on its age should hold up to 0.917 s (2 s × 11/12, halved). A link counts its round trip beyond 600 ms as a queue,
+and a queue lengthened the packets to eight frames. The first frame's wait counts as age, so only the single frame that followed each such packet was accepted.
+
+| Both parties' round trip, loss | Lost before | Change | Lost after |
+| --- | --- | --- | --- |
+| 850 and 880 ms, 0% | 88% | A packet is no longer than the distance leaves of the window | 0% |
+| 800 ms, 8% | 4% | A wide path keeps its trailing parities, instead of a download's one | 0.2% |
+| 700 ms, 8% | 4%, and 1% with the above | From 650 ms on nothing waits for a request, whose answer made the 18 frames behind it stale | 0.2% |
+
+At 880 ms with 8% loss 1.2% are lost, and at 900 ms 99%. Only a longer window or a lower tolerance of clock rates would move that limit. Bounding the packet by the
+smoothed round trip instead of the lowest kept a narrow call from recovering after an outage: it needs long packets to drain its queue.
+
+## Video behind a token bucket
+
+The known issue understated this. Each cell is the audio that is lost, and that is lost or over 400 ms late, in simulated calls of 40 s with video both ways.
+The fixed encoder sends 600 kbit/s and pads the audio to 160 bytes. The other one starts at 250 kbit/s and follows both events, as a page does.
+
+| kbit/s, bucket, queue | Fixed, before (12 calls) | After (24) | Following, before (6) | After (24) |
+| --- | --- | --- | --- | --- |
+| 128, 3 kB, 0.3 s | 5.3%, 18% | 4.7%, 10% | 1.0%, 5.0% | 0.6%, 4.2% |
+| 128, 3 kB, 1 s | 42%, 77% | 7.3%, 19% | 3.3%, 10% | 2.0%, 5.9% |
+| 128, none, 0.3 s | 0.8%, 2.4% | 0.6%, 1.7% | 0%, 3.9% | 0%, 1.1% |
+| 200, 3 kB, 0.3 s | 1.6%, 6.3% | **3.0%**, 6.4% | 0.1%, 4.3% | **0.8%**, 4.6% |
+| 200, 16 kB, 0.3 s | 9.5%, 35% | 3.2%, 12% | 3.0%, 10% | 1.4%, 7.4% |
+| 400, 3 kB, 0.3 s | 1.4%, 2.5% | 0.5%, 1.8% | 0%, 1.7% | 0%, 1.4% |
+| 128, 32 kB, 2.3 s | 86%, 93% | 43%, 56% | 13%, 22% | 2.5%, 12% |
+
+| Cause | Change | Its own gain, with the fixed encoder |
+| --- | --- | --- |
+| Each probe passed the bucket at any rate, and then filled the queue for 0.7 s | After a probe has met the same rate again, the next stay at 1.25 times that until they have outlasted the bucket | Late on 200, 16 kB: 35 to 17% |
+| Reports waited behind the other direction's video, so a link sent video for 3 s without one | New video stops after 550 ms plus a round trip without a report | Lost on 128, 1 s: 36 to 21% |
+| Audio takes 70% of the link, so a full queue needed 9 s to drain, and was stale throughout | The link paces at 30% for as long as the queue that its video left | Lost on 128, 1 s: 36 to 19%. It loses audio that would only have been late, as in the bold cells |
+| After a move, the new relay sent all video to a link that it knew to be narrow | It probes first | Lost on 128, 1 s: 38 to 23% |
+| A first keyframe is sent alone, and on a link with video in the other direction its report took 500 ms. All audio waited for that, also on wide links | A ping follows it | Late by 200 ms in the 2 s after a camera starts: 1.6 to 0% |
+
+Not kept:
+
+- Forbidding every change of relay changed little, so the moves follow from the queue and do not cause it.
+- A relay that always probes before the video lost 7% instead of 38% on 128, 1 s, but would delay every first picture.
+- Reports every 120 ms throughout new video made `Bitrate` meet a shaper's rate later, at 505 of 500 kbit/s after 8 s.
+- The first stop for lack of reports also fired during that wait for a keyframe's report, and on a link that an earlier feed had used. 13 of 200 calls then lost frames in 20 drains. Two do now, at a transit.
+
 ## Open
 
 - Relays forward in order, so a packet that one hop repairs delays those behind it on both. Forwarding out of order is not built.
-- A call starts its video at an assumed 2 Mbit/s. Behind a token bucket of 128 kbit/s, that costs over a second of audio.
+- A call starts its video at an assumed 2 Mbit/s, and a bucket hides the limit until the queue is full. What a party has learned about its own link is lost at each move, because every link measures for itself.
 - A publisher whose own uplink is narrow changes its relay about every 6 s, and each new link probes anew.
 - Bursts take about 200 kbit/s.
 - Two copies instead of three cost delay: on the busy night's links, the p99 of audio calls was about 220 ms instead of 160. That was not measured again with parities.

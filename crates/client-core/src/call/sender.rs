@@ -23,6 +23,9 @@ const MIN_BUNDLE_INTERVAL: Duration = Duration::from_millis(45);
 const MAX_BUNDLE_INTERVAL: Duration = Duration::from_millis(165);
 const MAX_RELAY_INTERVAL: Duration = Duration::from_millis(120);
 const JITTER_MARGIN: Duration = Duration::from_millis(30);
+/// The peer bounds a frame's age by its wait in the bundle plus the round trip between the parties, and accepts 2 s less the
+/// margins for clock rates and repairs. Beyond this sum a longer bundle would be stale.
+const MAX_AGE_BOUND: Duration = Duration::from_millis(1400);
 /// Audio frames arrive early by up to this much.
 const TIMER_MARGIN: Duration = Duration::from_millis(5);
 /// An audio frame closes a bundle that is due within this time, which is just below the interval of audio frames.
@@ -369,7 +372,9 @@ impl MediaSender {
             Some(duration) => MIN_BUNDLE_INTERVAL.max(duration + AUDIO_MARGIN - TIMER_MARGIN),
             None => MIN_BUNDLE_INTERVAL + queue_delay,
         };
-        self.outgoing.bundle_interval = (interval + self.relay_interval).min(MAX_BUNDLE_INTERVAL);
+        let spare_age = MAX_AGE_BOUND.saturating_sub(status.map_or(Duration::ZERO, |status| status.base_rtt * 2));
+        let max_interval = spare_age.clamp(MIN_BUNDLE_INTERVAL, MAX_BUNDLE_INTERVAL);
+        self.outgoing.bundle_interval = (interval + self.relay_interval).min(max_interval);
     }
 
     /// Returns the audio bitrate to advise, if it has changed.

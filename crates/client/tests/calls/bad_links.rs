@@ -188,6 +188,19 @@ fn audio_recovers_within_a_second_of_any_outage() {
     }
 }
 
+#[test]
+#[should_panic(expected = "the audio recovers late")]
+fn audio_recovers_within_a_second_of_an_outage_of_a_lossy_link() {
+    let mut recoveries_ms = Vec::new();
+    for outage_ms in (2700..4500).step_by(100) {
+        let mut path = Path { outage_ms, changes_port: true, queue_ms: 1000, ..create_path(40.0, 5.0, 128, 32) };
+        path.link.jitter_ms = 2.0;
+        recoveries_ms.extend(measure_calls(path, 14_000).list_recoveries_ms(5000 + outage_ms));
+    }
+    recoveries_ms.retain(|time_ms| time_ms.is_none_or(|ms| ms > 1000));
+    assert!(recoveries_ms.is_empty(), "the audio recovers late: recoveries_ms is {recoveries_ms:?}");
+}
+
 /// Returns when the caller and its relays send how many bytes, if the caller's frames have the lengths of `get_length`.
 fn trace_datagrams(get_length: fn(usize) -> usize) -> Vec<Vec<(blindrelay_proto::Instant, usize)>> {
     let mut network = Network::new(2, 0);

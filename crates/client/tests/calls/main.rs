@@ -12,4 +12,5 @@ mod relay_limit;
 mod stalls;
 mod totals;
 mod transfers;
+mod video_start;
 mod zones;

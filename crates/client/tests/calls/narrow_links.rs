@@ -64,7 +64,6 @@ fn assert_distant_audio_arrives(rtt_ms: f64, loss_percent: f64) {
 }
 
 #[test]
-#[should_panic(expected = "count as stale")]
 fn repaired_audio_stays_fresh_if_both_parties_have_round_trips_of_700_ms() {
     assert_distant_audio_arrives(700.0, 8.0);
 }
@@ -72,6 +71,16 @@ fn repaired_audio_stays_fresh_if_both_parties_have_round_trips_of_700_ms() {
 #[test]
 fn audio_stays_fresh_if_both_parties_have_round_trips_of_800_ms() {
     assert_distant_audio_arrives(800.0, 0.0);
+}
+
+#[test]
+fn repaired_audio_stays_fresh_if_both_parties_have_round_trips_of_850_ms() {
+    assert_distant_audio_arrives(850.0, 8.0);
+}
+
+#[test]
+fn audio_stays_fresh_if_both_parties_have_round_trips_of_880_ms() {
+    assert_distant_audio_arrives(880.0, 0.0);
 }
 
 #[test]

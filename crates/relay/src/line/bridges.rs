@@ -86,10 +86,13 @@ impl Direction {
         }
     }
 
-    /// Starts the feed anew, with a probe before the video if the link did not carry that last time.
+    /// Starts the feed anew, with a probe before the video if the link did not carry that last time, or is narrow.
     fn start_feed(&mut self, now: Instant, endpoint: &Endpoint) {
         self.last_status = None;
-        match endpoint.get_status(self.receiver).is_some_and(|status| status.is_congested) {
+        match endpoint
+            .get_status(self.receiver)
+            .is_some_and(|status| status.is_congested || status.narrow_rate.is_some())
+        {
             true => self.fanout.subscribe_with_probing(now, self.receiver, Start::Recent(0)),
             false => self.fanout.subscribe(now, self.receiver, Start::Recent(0)),
         }

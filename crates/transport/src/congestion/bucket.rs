@@ -304,6 +304,10 @@ impl BucketFit {
         self.rate = self.rate.max(floor).clamp(MIN_RATE, MAX_RATE);
     }
 
+    pub fn apply_ceiling(&mut self, ceiling: f64) {
+        self.rate = self.rate.min(ceiling).max(MIN_RATE);
+    }
+
     /// Takes a sample that began before the last decrease. Its trains can still show that the path is far narrower.
     pub fn handle_old_sample(&mut self, input: &Input<'_>) -> Change {
         let sample = input.sample;

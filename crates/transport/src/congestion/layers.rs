@@ -331,7 +331,7 @@ impl LayerSelector {
         (self.max_layer, self.raise_time, self.hold) = (layer as u8, now, None);
     }
 
-    fn lower_layer(&mut self, now: Instant, layer: usize) {
+    pub fn lower_layer(&mut self, now: Instant, layer: usize) {
         if !self.has_lowered || now > self.raise_time.max(self.lower_time) + STABLE_DURATION {
             self.needs_hold = self.max_layer > 0 && now < self.lower_time + MIN_PROVEN_DURATION;
             self.lower_time = now;

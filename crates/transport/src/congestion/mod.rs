@@ -13,11 +13,13 @@ mod delay;
 mod episode;
 mod layers;
 mod loss;
+mod overshoot;
 mod pacer;
 mod policer;
 mod remote_budget;
 mod sample;
 mod send_interval;
+mod shaper;
 mod shared_limit;
 #[cfg(test)]
 mod tests;
@@ -45,8 +47,10 @@ use self::bucket::BucketFit;
 use self::delay::RoundTrip;
 use self::layers::{LayerInput, LayerSelector};
 use self::loss::LossEstimator;
+use self::overshoot::OvershootGuard;
 use self::policer::PolicerDetector;
 use self::sample::{Sample, Sampler};
+use self::shaper::ShaperDetector;
 use self::votes::Voter;
 use crate::LinkConfig;
 use crate::packet::ArrivalReport;
@@ -126,6 +130,9 @@ pub(crate) struct Controller {
     audio_path: AudioPath,
     /// The pacing rate while the link carries only a call's audio.
     audio_rate: Option<f64>,
+    /// Only a call's link uses these.
+    shaper: ShaperDetector,
+    overshoot: OvershootGuard,
 }
 
 impl Controller {
@@ -160,6 +167,8 @@ impl Controller {
             overload_end: Instant::ZERO,
             audio_path: AudioPath::default(),
             audio_rate: None,
+            shaper: ShaperDetector::default(),
+            overshoot: OvershootGuard::default(),
         }
     }
 
@@ -194,6 +203,10 @@ impl Controller {
     /// behind one has seen no shorter round trip, so the part beyond the longest one that P5 tolerates always counts.
     pub fn is_rtt_inflated(&self, delay: Duration) -> bool {
         self.round_trip.get_total_rise() > delay || self.rtt() > MAX_ROUND_TRIP + delay / 2
+    }
+
+    pub fn needs_report(&self, now: Instant) -> bool {
+        self.overshoot.needs_report(now, self.base_rtt())
     }
 
     pub fn has_queue(&self) -> bool {
@@ -276,6 +289,7 @@ impl Controller {
     /// Starts a feed on `layer`. Layer 0 means that the peer's previous link carried no more.
     pub fn start_media(&mut self, now: Instant, demand: &MediaDemand, layer: usize) {
         self.layers.start(now, demand, layer);
+        self.overshoot.start_feed();
         self.bucket.start_media(now, self.get_source_rate() / self.media_share, self.layers.is_lowered());
         self.update_policy(now);
     }
@@ -296,6 +310,19 @@ impl Controller {
     /// Records what the link's feed has to send.
     pub fn set_demand(&mut self, now: Instant, demand: &MediaDemand) {
         if self.layers.set_demand(demand) {
+            self.update_policy(now);
+        }
+    }
+
+    /// Stops a call's new video that no report covers, and ends a drain that is due.
+    pub fn limit_overshoot(&mut self, now: Instant, last_batch: Instant) {
+        let is_unreported =
+            self.overshoot.detect_unreported_video(now, !self.layers.is_base_layer_only(), last_batch, self.base_rtt());
+        if is_unreported {
+            tracing::debug!("the link stopped its video, which no report covers");
+            self.layers.lower_layer(now, 0);
+        }
+        if self.overshoot.poll_drain_end(now) || is_unreported {
             self.update_policy(now);
         }
     }
@@ -337,6 +364,13 @@ impl Controller {
             self.loss.discard_recent_samples();
             self.loss.halve_link_loss();
         }
+        if config.is_interactive {
+            self.shaper.record_sample(&sample);
+            let lacks_video = self.layers.is_base_layer_only() && self.layers.is_lowered();
+            if let Some(rate) = self.shaper.get_max_probe_rate().filter(|_| lacks_video) {
+                self.bucket.apply_ceiling(rate);
+            }
+        }
         // A link without media has too few trains to tell a shared queue from a narrow path.
         let has_shared_queue = sample.has_shared_queue() && self.get_source_rate() > 0.0;
         if has_shared_queue || (change == bucket::Change::OverflowRate && sample.has_heavy_loss()) {
@@ -356,6 +390,10 @@ impl Controller {
         self.layers.select_layer(&input, config);
         if self.layers.max_layer() > self.policy.max_layer {
             self.bucket.add_headroom(self.get_source_rate() / self.media_share);
+        }
+        if config.is_interactive {
+            let is_exceeding = !self.layers.is_base_layer_only() || self.layers.get_probed_rate(now).is_some();
+            self.overshoot.record_sample(&sample, is_exceeding);
         }
         // A probe for video needs the bucket's rate.
         let is_paced_for_audio = self.is_audio_call(config) && self.layers.get_probed_rate(now).is_none();
@@ -467,8 +505,9 @@ impl Controller {
         self.is_rate_capped = self.bucket.is_rate_capped();
         let probe_target =
             self.layers.get_probed_rate(now).map(|rate| self.bucket.get_padding_target(rate / self.media_share));
+        let pacing_rate = self.audio_rate.unwrap_or(self.bucket.rate());
         self.policy = SendPolicy {
-            pacing_rate: self.audio_rate.unwrap_or(self.bucket.rate()),
+            pacing_rate: (pacing_rate * self.overshoot.get_pacing_share(now)).max(pacing_rate.min(MIN_AUDIO_RATE)),
             burst_length: self.bucket.get_burst_length(),
             repair_loss,
             max_layer: self.layers.max_layer(),

@@ -50,6 +50,8 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 const QUEUE_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_LOSSLESS_SHARE: f64 = 0.005;
 const NARROW_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(50);
+/// If both parties are further from the relay, an answer to a request is stale, and so is all audio that has waited for it.
+const MAX_REPAIRED_RTT: Duration = Duration::from_millis(650);
 /// A link whose packets have had no answer for this long has an outage.
 const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(1);
 
@@ -139,7 +141,9 @@ impl Link {
 
     /// Returns whether a queue delays a call's audio by more than the time for its repair.
     pub(super) fn is_behind_long_queue(&self) -> bool {
-        self.controller.is_audio_call(self.config) && self.controller.is_rtt_inflated(self.config.min_repair_timeout)
+        self.controller.is_audio_call(self.config)
+            && (self.controller.is_rtt_inflated(self.config.min_repair_timeout)
+                || self.controller.base_rtt() > MAX_REPAIRED_RTT)
     }
 
     /// Returns the path's bytes per second with IP headers.
@@ -202,7 +206,8 @@ impl Link {
         if self.controller.base_rtt() < LONG_RTT && (packet_rate > MIN_PAIR_RATE || self.is_narrow_call()) {
             count = count.min(get_symbol_count(1, loss, MAX_PAIR_FAILURE).max(2) - 1);
         }
-        let has_long_queue = self.is_behind_long_queue();
+        // A distant path looks like a long queue, but a wide one has room for the usual parities.
+        let has_long_queue = self.is_behind_long_queue() && (self.is_narrow_call() || self.controller.has_queue());
         if has_long_queue && count > 0 {
             self.media.audio.overflow_end = now + OVERFLOW_MEMORY;
         }

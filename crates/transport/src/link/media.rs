@@ -159,6 +159,9 @@ impl Link {
         max_gap_s: Option<f64>,
     ) -> MediaStatus {
         self.controller.set_demand(now, demand);
+        if self.config.is_interactive {
+            self.controller.limit_overshoot(now, self.media.last_batch);
+        }
         if !std::mem::replace(&mut self.media.sends_data, demand.has_data) && demand.has_data {
             self.schedule_feedback(now);
         }

@@ -212,6 +212,7 @@ impl Link {
         let padding_length = self.get_batch_shape().get_max_datagram_length();
         let requests_report = self.controller.policy().padding_rate > 0.0
             || self.controller.has_queue()
+            || (self.config.is_interactive && self.controller.needs_report(now))
             || (!self.is_initiator && now >= self.last_received + RESPONDER_PING_DELAY && self.saves_sends())
             || self.senders[Flow::Media as usize].get_block_count() > WINDOW_BLOCK_COUNT / 4;
         let is_overloaded = self.has_found_overload();

@@ -128,6 +128,10 @@ impl FeedScheduler {
         }
         if !is_sent {
             self.send_batch(now, link, self.layer, status, cache, endpoint);
+            // A call's picture need not be its feed's first batch, so its report could take `REPORT_INTERVAL`.
+            if cache.is_call {
+                endpoint.send_ping(link);
+            }
         }
         Some(Turn::new(!is_sent, now + KEYFRAME_POLL_INTERVAL))
     }
