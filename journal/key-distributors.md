@@ -50,10 +50,19 @@ in steady state, 2.5 in the silent second, 5.0 in the next, and 8.2 in that of t
 | The return costs a viewer about 15 sends and 11 received bursts, where 0.4 s of playing cost 6 and 2. Most are repeats on lossy links, which a busy worker omits, but it measures its load too late | A worker raises its send interval when the header arrives, to 25,000 batches a second | 3,000 listeners on one thread of a busy host, p50 / p99 in two runs each: 874 / 1,136 and 692 / 833 ms without, 695 / 781 and 674 / 762 with |
 | A viewer repeated its subscription and cursors at its first key | It does so only for the embedded distributor | One exchange of four; not timed |
 
+At the million's density, with three relays and 4,000 listeners on one CPU of a busy host, three alternating runs each gave these p50 / p99. The generator lagged by up to 1.4 s before and 0.6 s after.
+
+| Build | Run 1, ms | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| Before | 3,039 / 4,727 | 2,945 / 4,207 | 2,765 / 3,627 |
+| All three changes | 1,387 / 1,952 | 1,058 / 1,774 | 1,411 / 1,971 |
+
+That thread takes 60 to 100% of its CPU for the media alone. So the bound of 1.2 s needs spare time, which 2,000 to 3,000 listeners leave. The million has not been run again.
+
 **Who may say that the publisher is down?** Not the relay, which could then keep its viewers from the stream. Not the distributor alone, which may be cut off from a
 running publisher. A publisher that no roster majority hears cannot seal, so the distributor states that. A relay could still delay or replay the statements. Wall clocks would bound that only for
 viewers whose clock is right, so a statement counts from a share, whose arrival the viewer knows. After a clean stop, a viewer without the final bundle searches as before.
-The remaining handshakes have not been traced; lost pings at 20% loss are the likely cause.
+The remaining handshakes follow suspicions of lossy links: in one outage of 6 s, 11 for unanswered pings and 13 for lag at a high measured loss.
 
 Not built: relays could hold the viewers' nonces during the outage, so that the proof follows the header. The first share arrives only about 80 ms before the proof does now.
 
