@@ -104,7 +104,10 @@ impl Ingest {
             self.last_served_at = Some(now.instant);
             let fanout = &broadcast.outgoing.fanout;
             let is_complete = fanout.is_complete(link) || broadcast.is_dropping_renditions();
-            if !is_complete {
+            // A link that probes without having met a limit, or waits for a keyframe, is no worse than any other.
+            let is_link_limited =
+                connection.endpoint.get_status(link).is_none_or(|it| it.is_congested && it.is_rate_measured);
+            if !is_complete && is_link_limited {
                 connection.selector.report_defect(now.instant, link, FailoverReason::MissingLayer);
             }
             // A standby's copy shows that the ingest relay does not supply the others, and the uplink must choose.

@@ -263,3 +263,14 @@ fn paused_viewer_fetches_no_backlog_and_keeps_the_frames_that_precede_the_answer
         expect = { 'viewers.all.decoded_percent' = { min = 99.0 } }";
     assert_sweep_passes(text, &FaultConfig::default());
 }
+
+/// The next relay's link starts with a probe, during which its idle standby seems to be better.
+#[test]
+fn publisher_stays_at_the_relay_that_it_probes() {
+    let text =
+        include_str!("../known-issues/narrow-ingest-relay.toml").replace("viewer_count = 30", "viewer_count = 3");
+    for seed in 1..=12 {
+        let report = simulate_judged(&Scenario { seed, ..Scenario::parse(&text).unwrap() }, &FaultConfig::default());
+        assert!(report.counters["publisher"].get("failover_missing_layer").is_none_or(|count| *count <= 1), "{report}");
+    }
+}

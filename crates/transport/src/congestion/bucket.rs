@@ -140,6 +140,8 @@ pub struct BucketFit {
     policed_rate: f64,
     /// What arrived at the last decrease, or the first rate of a lowered feed. It is 0 once the rate has left that behind.
     limit_rate: f64,
+    /// The least rate of a lowered feed, which another link has measured on the same uplink, or 0.
+    pub start_rate: f64,
 }
 
 impl BucketFit {
@@ -163,6 +165,7 @@ impl BucketFit {
             has_policer: false,
             policed_rate: MAX_RATE,
             limit_rate: 0.0,
+            start_rate: 0.0,
         }
     }
 
@@ -254,7 +257,7 @@ impl BucketFit {
     pub fn start_media(&mut self, now: Instant, demand: f64, is_lowered: bool) {
         self.start_end = now + START_DURATION;
         if is_lowered {
-            self.rate = self.rate.min(demand * MAX_HEADROOM).max(MIN_RATE);
+            self.rate = self.rate.min(demand * MAX_HEADROOM).max(self.start_rate).max(MIN_RATE);
             (self.assumed_rate, self.limit_rate) = (self.rate, self.rate);
         } else if self.has_no_limit() {
             self.apply_floor(demand * INITIAL_HEADROOM);

@@ -280,6 +280,10 @@ impl Controller {
         self.update_policy(now);
     }
 
+    pub fn set_start_rate(&mut self, rate: f64) {
+        self.bucket.start_rate = rate;
+    }
+
     #[cfg(test)]
     pub fn set_measured_rate(&mut self, now: Instant, rate: f64) {
         self.bucket.set_measured_rate(rate);

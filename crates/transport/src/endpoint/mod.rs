@@ -227,6 +227,11 @@ impl Endpoint {
         }
     }
 
+    /// Makes a feed of `link` that starts without video probe from `rate`, in bytes per second, instead of from the audio's.
+    pub fn set_start_rate(&mut self, link: LinkId, rate: f64) {
+        self.get_link_mut(link).into_iter().for_each(|link| link.controller.set_start_rate(rate));
+    }
+
     /// Sets the load that handshake responses state.
     pub fn set_load(&mut self, load: u32) {
         if let Some(responder) = &mut self.responder {
