@@ -57,6 +57,7 @@ of its time, and its figures are not updated. The [docs](../README.md#documentat
 | [overload](overload.md) | A shared queue that counts datagrams |
 | [shared-queues](shared-queues.md) | Finding a shared queue in time |
 | [fair-degradation](fair-degradation.md) | Sharing CPU time, egress and a zone's link: audio first, then the lowest video |
+| [zone-failures](zone-failures.md) | Why a dead zone's browsers stayed away, a crowd at a zone's last relay, and the random misses by their least set of faults |
 | [browser-night](browser-night.md) | The whole night with browsers and key distributors, and each bottleneck |
 | [where-the-time-goes](where-the-time-goes.md) | Each phase of the night at full size against its limit, and its tail |
 | [joins](joins.md) | Joins on bad links, and the cost of repair |

@@ -29,6 +29,10 @@ const BACKGROUND_INTERVAL_MS = PENALTY_DURATION_MS / 3;
 /** It is this short below a count of penalties, so that a viewer returns to its zone soon after a relay has restarted. */
 const RESTART_INTERVAL_MS = 20_000;
 const MAX_RESTART_PENALTY_COUNT = 4;
+/** A viewer outside its zone retries that zone after half of the time so far, and at least after a handshake's timeout. */
+const MIN_RETURN_INTERVAL_MS = 4000;
+/** It does so below this count, at which the browser delays a handshake by about 1 s. */
+const MAX_RETURN_PENALTY_COUNT = 8;
 /** A carrier no longer works after this long without a message. */
 const SILENCE_TIMEOUT_MS = 1000;
 /** A working tunnel may lead to a relay that has lost the stream, so it does not count in this period after a frame. */
@@ -70,6 +74,7 @@ async function probeGateway(url) {
  * @typedef {object} ConnectRequest
  * @property {string} url
  * @property {Bytes[]} certificateHashes The accepted certificates. If it is empty, a certificate authority decides.
+ * @property {boolean} [isReturn] Whether the gateway is in the zone of a viewer that reaches no relay there.
  * @property {(transport: WebTransport | undefined) => void} handleResult Gets `undefined` if the handshake has failed.
  */
 
@@ -117,6 +122,11 @@ export class Connector {
   #lastStartTime = -Infinity;
   #lastUrgentStartTime = -Infinity;
   #siteProbe = { startTime: -Infinity, answerTime: -Infinity };
+  /**
+   * When the first handshake for a return started, and when the next may, until one succeeds.
+   * @type {{ startTime: number, nextTime: number } | undefined}
+   */
+  #returnSchedule;
   #probeSite;
 
   /** @param {() => Promise<boolean>} probeSite */
@@ -166,12 +176,16 @@ export class Connector {
         this.#handshakes.delete(handshake);
       }
     }
-    for (const [request, requestTime] of [...this.#requests].sort(([a], [b]) => this.#compareUrls(a.url, b.url))) {
+    const requests = [...this.#requests].sort(
+      ([a], [b]) =>
+        Number(this.#isReturnDue(b, now)) - Number(this.#isReturnDue(a, now)) || this.#compareUrls(a.url, b.url),
+    );
+    for (const [request, requestTime] of requests) {
       try {
         if (
           this.#listHandshakes(request.url).length > 0
             ? this.#isRaceDue(now)
-            : this.#takePermit(request.url, requestTime, now)
+            : this.#takePermit(request, requestTime, now)
         ) {
           this.#startHandshake(request, now);
         }
@@ -211,11 +225,20 @@ export class Connector {
   }
 
   /**
-   * @param {string} url
+   * @param {ConnectRequest} request
+   * @param {number} now
+   */
+  #isReturnDue({ isReturn = false }, now) {
+    return isReturn && now >= (this.#returnSchedule?.nextTime ?? now);
+  }
+
+  /**
+   * @param {ConnectRequest} request
    * @param {number} requestTime
    * @param {number} now
    */
-  #takePermit(url, requestTime, now) {
+  #takePermit(request, requestTime, now) {
+    const { url } = request;
     const { webtransport, websocket } = this.#lastMessageTimes;
     // A message from before the request may be the last before an outage.
     const hasNetwork = () =>
@@ -235,7 +258,8 @@ export class Connector {
       stallMs >= STALL_START_MS && stallMs < STALL_END_MS && this.#penaltyTimes.length < MAX_STALL_PENALTY_COUNT;
     if (hasWebTransport && !isStalled && this.#urlFailures.has(url)) {
       const intervalMs = pendingCount < MAX_RESTART_PENALTY_COUNT ? RESTART_INTERVAL_MS : BACKGROUND_INTERVAL_MS;
-      return elapsedMs >= intervalMs || (stallMs >= STALL_START_MS && this.#takeProbePermit(url, now));
+      const mayReturn = this.#isReturnDue(request, now) && pendingCount < MAX_RETURN_PENALTY_COUNT;
+      return elapsedMs >= intervalMs || mayReturn || (stallMs >= STALL_START_MS && this.#takeProbePermit(url, now));
     }
     if (elapsedMs >= OFFLINE_INTERVAL_MS) {
       return true;
@@ -311,13 +335,17 @@ export class Connector {
    * @param {ConnectRequest} request
    * @param {number} now
    */
-  #startHandshake({ url, certificateHashes }, now) {
+  #startHandshake({ url, certificateHashes, isReturn }, now) {
     const serverCertificateHashes = certificateHashes.map((value) => ({ algorithm: "sha-256", value }));
     const options = certificateHashes.length > 0 ? { serverCertificateHashes } : undefined;
     const transport = new WebTransport(url, options);
     const handshake = { url, transport, readyTime: Infinity, isRedundant: false };
     this.#handshakes.add(handshake);
     this.#lastStartTime = now;
+    if (isReturn) {
+      const startTime = this.#returnSchedule?.startTime ?? now;
+      this.#returnSchedule = { startTime, nextTime: now + Math.max((now - startTime) / 2, MIN_RETURN_INTERVAL_MS) };
+    }
     Promise.race([transport.ready, transport.closed]).then(
       () => {
         handshake.readyTime = performance.now();
@@ -352,6 +380,9 @@ export class Connector {
     const request = [...this.#requests.keys()].find((request) => request.url === url);
     if (request) {
       this.#requests.delete(request);
+      if (request.isReturn && transport) {
+        this.#returnSchedule = undefined;
+      }
       request.handleResult(transport);
     }
     return request !== undefined;

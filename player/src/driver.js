@@ -23,6 +23,7 @@ export const HAS_WEB_TRANSPORT = typeof WebTransport === "function";
  * @property {() => number | undefined} advance
  * @property {() => any} pollEvent
  * @property {(url: string) => boolean} [isUplink] Whether a tunnel to `url` may carry a broadcast.
+ * @property {(url: string) => boolean} [isReturnTarget] Whether it would lead back into a viewer's zone.
  * @property {() => void} free
  */
 
@@ -126,7 +127,8 @@ export class Driver {
         }
       },
     };
-    const tunnel = openTunnel(event.url, event.certificateHashes, listener, client.isUplink?.(event.url));
+    const { url, certificateHashes } = event;
+    const tunnel = openTunnel(url, certificateHashes, listener, client.isUplink?.(url), client.isReturnTarget?.(url));
     this.#tunnels.set(id, tunnel);
   }
 

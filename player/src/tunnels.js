@@ -1,5 +1,6 @@
 // The connections to gateways. The WebAssembly module decides when to open them and what to send.
 
+/** @import { ConnectRequest } from "./connector.js" */
 /** @import { Bytes } from "./messages.js" */
 
 import { Connector } from "./connector.js";
@@ -44,12 +45,13 @@ export const uplinkPlan = { hasVideo: false };
  * @param {Bytes[]} certificateHashes
  * @param {TunnelListener} listener
  * @param {boolean} [isUplink] Whether the tunnel may have to send at a high rate from one moment to the next.
+ * @param {boolean} [isReturn] Whether it leads back into a viewer's zone.
  * @returns {Tunnel}
  */
-export function openTunnel(url, certificateHashes, listener, isUplink = false) {
+export function openTunnel(url, certificateHashes, listener, isUplink = false, isReturn = false) {
   try {
     return url.startsWith("https:")
-      ? openStripedTunnel(url, certificateHashes, listener, isUplink)
+      ? openStripedTunnel(url, certificateHashes, listener, isUplink, isReturn)
       : openWebSocket(url, listener);
   } catch {
     // The constructor throws for a URL that the page may not use, such as ws: from https:.
@@ -64,9 +66,9 @@ export function openTunnel(url, certificateHashes, listener, isUplink = false) {
  * An uplink has them from its start, since the link would take a first second on one session for a bottleneck.
  * @type {typeof openTunnel}
  */
-function openStripedTunnel(url, certificateHashes, listener, isUplink) {
+function openStripedTunnel(url, certificateHashes, listener, isUplink, isReturn) {
   const handleOpened = () => (isUplink && addSessions(MAX_SESSION_COUNT), listener.handleOpened());
-  const main = openWebTransport(url, certificateHashes, { ...listener, handleOpened }, false);
+  const main = openWebTransport({ url, certificateHashes, isReturn }, { ...listener, handleOpened }, false);
   /** @type {Set<Session>} */
   const extraSessions = new Set();
   /** @type {Session[]} */
@@ -93,7 +95,7 @@ function openStripedTunnel(url, certificateHashes, listener, isUplink) {
         }
       },
     };
-    const session = openWebTransport(url, certificateHashes, extraListener, true);
+    const session = openWebTransport({ url, certificateHashes }, extraListener, true);
     extraSessions.add(session);
   };
   const addSessions = (/** @type {number} */ totalCount) =>
@@ -138,13 +140,12 @@ function openStripedTunnel(url, certificateHashes, listener, isUplink) {
 }
 
 /**
- * @param {string} url
- * @param {Bytes[]} certificateHashes
+ * @param {Omit<ConnectRequest, "handleResult">} target
  * @param {TunnelListener} listener
  * @param {boolean} isExtra Such a session may end by its idle timeout, which says nothing about the gateway.
  * @returns {Session}
  */
-function openWebTransport(url, certificateHashes, listener, isExtra) {
+function openWebTransport(target, listener, isExtra) {
   /** @type {WebTransport | undefined} */
   let transport;
   /** @type {WritableStreamDefaultWriter | undefined} */
@@ -154,7 +155,7 @@ function openWebTransport(url, certificateHashes, listener, isExtra) {
   let isClosed = false;
   const handleSessionEnd = () => {
     if (!isClosed && !isExtra) {
-      connector.recordLostSession(url);
+      connector.recordLostSession(target.url);
     }
     listener.handleClosed();
   };
@@ -184,7 +185,7 @@ function openWebTransport(url, certificateHashes, listener, isExtra) {
     }
     Promise.race([receiveDatagrams(transport), transport.closed]).then(handleSessionEnd, handleSessionEnd);
   };
-  const request = { url, certificateHashes, handleResult };
+  const request = { ...target, handleResult };
   connector.addRequest(request);
   return {
     getPendingCount: () => pendingCount,

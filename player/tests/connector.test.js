@@ -16,7 +16,7 @@ function getThrottleMs(failureCount) {
  * Retries 4 gateways on one host, or one on each of `hostCount`, which fail for `outageMs`. Returns the delay that Chromium then imposes, and the time
  * from the end of the outage to a session.
  * @param {import("node:test").TestContext} context
- * @param {{ outageMs: number, isSiteReachable?: boolean, hasTunnel?: boolean, hostCount?: number,
+ * @param {{ outageMs: number, isSiteReachable?: boolean, hasTunnel?: boolean, hostCount?: number, isReturn?: boolean,
  *   hasFrames?: (timeMs: number) => boolean, acceptsWebSocket?: (timeMs: number) => boolean }} options
  */
 async function simulateOutage(context, options) {
@@ -50,6 +50,7 @@ async function simulateOutage(context, options) {
       connector.addRequest({
         url,
         certificateHashes: [],
+        isReturn: options.isReturn,
         handleResult: (transport) => (transport ? (resumeTime = now) : idleUrls.push(url)),
       });
     }
@@ -108,6 +109,20 @@ test("a playing page returns to a gateway that has restarted after 15 s", async 
   const options = { outageMs: 15_000, hasTunnel: true, hostCount: 2, hasFrames: () => true };
   const { resumeMs } = await simulateOutage(context, options);
   assert.ok(resumeMs < 10_000, `${resumeMs} ms`);
+});
+
+test("a page that plays from another zone returns to its own within half of the outage", async (context) => {
+  for (const outageMs of [8000, 15_000, 25_000]) {
+    const options = { outageMs, hasTunnel: true, hostCount: 3, isReturn: true, hasFrames: () => true };
+    const { resumeMs } = await simulateOutage(context, options);
+    assert.ok(resumeMs < outageMs / 2, `${resumeMs} ms after ${outageMs} ms`);
+  }
+});
+
+test("a zone that stays dead delays a later failover by less than 3 s", async (context) => {
+  const options = { outageMs: 290_000, hasTunnel: true, hostCount: 3, isReturn: true, hasFrames: () => true };
+  const { throttleMs } = await simulateOutage(context, options);
+  assert.ok(throttleMs < 3000, `${throttleMs} ms`);
 });
 
 test("a page whose relay loses the stream retries a gateway that has failed before", async (context) => {

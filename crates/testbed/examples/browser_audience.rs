@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use blindrelay_client::node::{TrustHolder, ViewerConfig, ViewerEvent, ViewerNode};
+use blindrelay_client::node::{ViewerConfig, ViewerEvent, ViewerNode};
 use blindrelay_net::{Direction, Impaired, LinkProfile, ReceiveBuffer, Socket, get_now};
 use blindrelay_proto::text::TextRecord;
 use blindrelay_proto::time::find_earliest;
@@ -88,7 +88,7 @@ struct Viewer {
 
 impl Viewer {
     fn new(index: u32, access: ViewerAccess, ports: Arc<[[u16; 2]]>) -> Result<Self> {
-        let browser = Browser::new(&access.bootstrap, ViewerNode::trust, Entropy::from_system()).with_standby_tunnels();
+        let browser = Browser::for_viewer(&access.bootstrap, Entropy::from_system());
         let config = ViewerConfig { access, trust: None, zone: None, last_position: None };
         let (now, wake_time) = (get_now(), get_now().instant + JOIN_INTERVAL * index);
         let mut node = ViewerNode::new(config, now, Entropy::from_system());

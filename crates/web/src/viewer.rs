@@ -2,7 +2,7 @@
 
 use blindrelay_client_core::audience::AskError;
 use blindrelay_client_core::{TrustHolder, ViewerConfig, ViewerEvent, ViewerNode};
-use blindrelay_proto::{Entropy, Trust};
+use blindrelay_proto::{Entropy, Reachable, Trust};
 use wasm_bindgen::prelude::*;
 
 use crate::access::{read_access, read_manifest};
@@ -61,6 +61,16 @@ impl Viewer {
     pub fn merge_manifest(&mut self, manifest_text: &str) {
         let organization = self.node.trust().organization();
         self.site_trust = read_manifest(manifest_text).filter(|trust| trust.organization() == organization);
+    }
+
+    /// Returns whether the gateway at `url` is in the viewer's zone, in which the viewer reaches no relay.
+    #[wasm_bindgen(js_name = isReturnTarget)]
+    pub fn is_return_target(&self, url: &str) -> bool {
+        let mut relays = self.node.trust().iterate_viewer_relays();
+        relays.any(|relay| {
+            relay.list_gateways().any(|gateway| gateway.url == url)
+                && self.node.is_return_target(relay.contact().address)
+        })
     }
 
     /// Limits the video to `rendition`, or removes the limit. 0 stops the video.

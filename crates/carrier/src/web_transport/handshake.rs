@@ -21,6 +21,10 @@ use crate::session::{Event, HANDSHAKE_TIMEOUT, IDLE_TIMEOUT, SessionId};
 /// acknowledgements show both peers their losses without a probe timeout, which doubles. Probes alone can even stall:
 /// one of quinn-proto may hold only a repeated connection ID, which Chromium does not acknowledge.
 const PING_INTERVAL: Duration = Duration::from_millis(100);
+/// A client that has sent no datagram after this many pings does not use its session, or is behind a long queue. Further pings are
+/// this many times further apart.
+const MAX_PROMPT_PING_COUNT: u32 = 20;
+const LATE_PING_FACTOR: u32 = 10;
 
 pub enum Phase {
     /// A forged source address must not use up the limits of that address's owner, so this holds no [`Permit`].
@@ -55,6 +59,7 @@ pub struct Handshake {
     has_datagram: bool,
     redundancy: HandshakeRedundancy,
     ping_time: Instant,
+    ping_count: u32,
     table: Arc<SessionTable>,
 }
 
@@ -77,6 +82,7 @@ impl Handshake {
             has_datagram: false,
             redundancy: HandshakeRedundancy::default(),
             ping_time: now,
+            ping_count: 0,
             table,
         }
     }
@@ -144,7 +150,9 @@ impl Handshake {
 
     fn handle_timeout(&mut self, now: Instant) {
         if self.get_ping_time().is_some_and(|time| time <= now) {
-            self.ping_time = now + PING_INTERVAL;
+            self.ping_count += 1;
+            self.ping_time =
+                now + PING_INTERVAL * if self.ping_count < MAX_PROMPT_PING_COUNT { 1 } else { LATE_PING_FACTOR };
             self.connection.ping();
         }
         self.connection.handle_timeout(to_quic_time(now));

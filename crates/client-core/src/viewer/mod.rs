@@ -199,6 +199,12 @@ impl ViewerNode {
     /// Takes only relays with a gateway from later manifests, for a driver that has no UDP.
     pub fn require_gateways(&mut self) {
         self.needs_gateway = true;
+        self.connection.selector.has_costly_handshakes = true;
+    }
+
+    /// Returns whether a tunnel to the relay at `address` would lead back into the viewer's zone.
+    pub fn is_return_target(&self, address: SocketAddr) -> bool {
+        self.connection.selector.is_return_target(address)
     }
 
     /// Returns the end-to-end receiver, to install a signature cache or an audit hook.

@@ -39,8 +39,6 @@ const MIN_VIDEO_SHARE: f64 = 0.1;
 /// Later batches make viewers stall, ping and search. A utilization cannot exceed 1, so it then counts by this factor.
 const MAX_LATENESS: Duration = Duration::from_millis(600);
 const LATE_FACTOR: f64 = 1.33;
-/// A crowd of resumptions that makes batches later than this gets little cached video, which would cost more than its handshakes.
-const MAX_CATCH_UP_LATENESS: Duration = Duration::from_millis(150);
 /// The weight of one sample in each mean.
 const SMOOTHING_WEIGHT: f64 = 0.25;
 /// The most viewers that one update sheds.
@@ -215,7 +213,6 @@ impl AdmissionController {
                 rate: (spare_work - join_work).max(0.0),
                 lowest_rate: lowest_work.min(kept_work.max(spare_work - join_work)).max(0.0),
                 is_urgent: sample.is_late(),
-                skips_backlog: sample.has_handshake_backlog && sample.lateness > MAX_CATCH_UP_LATENESS,
             });
             limits.load = limits.load.max((base_work + sample.viewer_rates.sought_video) / (speed * VIDEO_UTILIZATION));
             // The weights may overstate the audio's part, which shows only once the video has stopped.

@@ -3,7 +3,7 @@
 use std::ops::Bound;
 use std::time::Duration;
 
-use blindrelay_proto::timeouts::{MAX_INTERVAL_STRETCH, MAX_SEND_INTERVAL};
+use blindrelay_proto::timeouts::{MAX_INTERVAL_STRETCH, MAX_ROUND_TRIP, MAX_SEND_INTERVAL};
 use blindrelay_proto::{Now, StreamId, codec};
 use blindrelay_session::message::{Admission, Message, Refusal};
 use blindrelay_session::{MessageEndpoint, is_silent};
@@ -18,7 +18,8 @@ const TURN_HANDSHAKE_COUNT: usize = 4;
 /// While batches are later than this, as after a keyframe, joiners wait for a moment.
 const MAX_TOLERATED_LATENESS: Duration = Duration::from_millis(30);
 /// A worker is **behind** if its batches are late, or datagrams have been unread for this long. Its viewers then ping, which
-/// makes it later still. So its handshakes are further apart by this factor, and by at least this interval.
+/// makes it later still. So its handshakes are further apart by this factor, and by at least this interval. Late batches
+/// delay no resumption, whose backlog would only grow.
 const MAX_INPUT_BACKLOG: Duration = Duration::from_millis(100);
 const BEHIND_FACTOR: u32 = 4;
 const MIN_BEHIND_INTERVAL: Duration = Duration::from_millis(5);
@@ -49,9 +50,19 @@ impl RelayNode {
         if !self.endpoint.has_deferred_handshake() {
             return;
         }
+        // A crowd of resumptions gets its audio first. Their cached video would cost more than their handshakes.
+        // After a pause, the crowd is the worker's own, whose links recover by themselves.
+        let has_resuming_crowd =
+            self.endpoint.has_resuming_crowd() && !self.capacity.load_meter.is_catching_up(now.instant);
+        if has_resuming_crowd
+            && self.endpoint.has_handshake_backlog(now.instant)
+            && self.capacity.load_meter.period.lateness > MAX_TOLERATED_LATENESS
+        {
+            self.endpoint.skip_backlogs_until(now.instant + MAX_ROUND_TRIP);
+        }
         let is_behind = self.small_streams.is_behind()
             || self.small_streams.get_backlog_duration(now.instant) > MAX_INPUT_BACKLOG
-            || self.capacity.load_meter.lateness > MAX_SEND_INTERVAL + MAX_INTERVAL_STRETCH;
+            || (self.capacity.load_meter.lateness > MAX_SEND_INTERVAL + MAX_INTERVAL_STRETCH && !has_resuming_crowd);
         let interval = self.capacity.limits().handshake_interval;
         let interval = if is_behind { MIN_BEHIND_INTERVAL.max(interval * BEHIND_FACTOR) } else { interval };
         let handshake_count = match self.get_work_time() {

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use blindrelay_proto::Instant;
 use blindrelay_proto::timeouts::{
-    MAX_RESUME_DURATION, MAX_ROUND_TRIP, MAX_SEND_INTERVAL, MAX_SILENCE_ALLOWANCE, PING_INTERVAL, PING_TIMEOUT,
-    REPORT_TIMEOUT, SLOW_PING_DELAY, SOURCE_TIMEOUT, TRIAL_DURATION, VIEWER_STALL_TIMEOUT,
+    MAX_KEYFRAME_AGE, MAX_RESUME_DURATION, MAX_ROUND_TRIP, MAX_SEND_INTERVAL, MAX_SILENCE_ALLOWANCE, PING_INTERVAL,
+    PING_TIMEOUT, REPORT_TIMEOUT, SLOW_PING_DELAY, SOURCE_TIMEOUT, TRIAL_DURATION, VIEWER_STALL_TIMEOUT,
 };
 use blindrelay_transport::LinkStatus;
 
@@ -65,6 +65,9 @@ pub(crate) struct LinkMonitor {
     last_source_fault: Option<Instant>,
     /// How much later than usual the newest stall counts, because the relay has many viewers.
     pub crowd_delay: Duration,
+    /// Whether the link replaces a silent one. A relay that takes over a crowd starts their video at the next keyframe. A trial
+    /// could start it no sooner, and its audio would overtake that keyframe (I6).
+    pub is_resumption: bool,
 }
 
 impl LinkMonitor {
@@ -85,6 +88,7 @@ impl LinkMonitor {
             defect: None,
             last_source_fault: None,
             crowd_delay: Duration::ZERO,
+            is_resumption: false,
         }
     }
 
@@ -120,7 +124,9 @@ impl LinkMonitor {
     /// the link, and to heavy loss. An overflow of the own link has ended by then, and a trial would have prolonged it.
     pub fn is_lastingly_degraded(&self, now: Instant) -> bool {
         let is_lasting = |(_, since)| self.find_lasting_defect().is_some() || now >= since + SOURCE_TIMEOUT;
-        now >= self.activated_at + TRIAL_DURATION && self.degradation.is_some_and(is_lasting)
+        let awaits_keyframe = self.is_resumption && matches!(self.degradation, Some((FailoverReason::MissingLayer, _)));
+        let start_duration = if awaits_keyframe { MAX_KEYFRAME_AGE + MAX_SEND_INTERVAL } else { TRIAL_DURATION };
+        now >= self.activated_at + start_duration && self.degradation.is_some_and(is_lasting)
     }
 
     /// Returns whether the link has delivered for `TRIAL_DURATION`, without a defect in that time or heavy loss.

@@ -295,8 +295,9 @@ impl RelaySelector {
             (_, None) => {}
         }
         tracing::debug!(?link, relay = %candidate.contact.address, rank, rtt = ?status.rtt, "a trial started");
-        let monitor =
+        let mut monitor =
             LinkMonitor::new(now, self.role.get_stall_timeout(), self.role == SelectorRole::Publisher, status);
+        monitor.is_resumption = self.links.iter().any(|link| link.monitor.is_proven() && link.monitor.is_silent());
         let (header, is_comparison) = (self.attempts.remove(index).greeting.header, loss.is_some());
         let state = LinkState::Trial;
         self.links.push(ActiveLink {

@@ -16,6 +16,7 @@ mod rounds;
 mod verdict;
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use blindrelay_proto::timeouts::{FAST_PING_DELAY, SLOW_PING_DELAY, STANDBY_PING_DELAY, TRIAL_DURATION};
@@ -115,6 +116,8 @@ pub struct RelaySelector {
     /// The bytes per second that the own link must carry for a comparison of relays. With a rate, a train precedes each
     /// such trial, because a second subscription would congest a link that is narrow itself.
     pub trial_rate: Option<f64>,
+    /// Whether a handshake needs one of TLS first, which is ten times as long and which a browser penalizes if it fails.
+    pub has_costly_handshakes: bool,
     role: SelectorRole,
     link_count: usize,
     candidates: CandidateList,
@@ -147,6 +150,7 @@ impl RelaySelector {
             stream: None,
             unfinished_incarnation: None,
             trial_rate: None,
+            has_costly_handshakes: false,
             role,
             link_count: role.get_link_count(),
             candidates: CandidateList::default(),
@@ -265,6 +269,14 @@ impl RelaySelector {
     pub fn is_in_first_zone(&self, link: LinkId) -> bool {
         let first = self.candidates.entries.first();
         self.find_link(link).zip(first).is_some_and(|(link, first)| first.candidate.is_colocated(&link.candidate))
+    }
+
+    /// Returns whether the relay at `address` is in a viewer's zone, in which the viewer reaches no relay.
+    pub fn is_return_target(&self, address: SocketAddr) -> bool {
+        let entries = &self.candidates.entries;
+        !self.has_local_link()
+            && entries.last().is_some_and(|entry| self.is_remote(entry.rank))
+            && entries.iter().any(|entry| entry.rank == 0 && entry.candidate.contact.address == address)
     }
 
     /// Returns whether `link` is selected, and not only on trial.

@@ -84,6 +84,16 @@ impl RelaySelector {
         self.links.iter().map(|link| link.monitor.status.base_rtt).min().unwrap_or_default()
     }
 
+    /// Returns how many handshakes with remote relays may be open. More of them only pass dead relays sooner. They would
+    /// fill a path that is known to work, and a whole zone's TLS handshakes would fill any path.
+    fn get_remote_attempt_limit(&self, now: Instant) -> usize {
+        match self.has_costly_handshakes || self.links.iter().any(|link| link.rank > 0) {
+            true if now >= self.search.start + MAX_RESUME_DURATION => 1,
+            true => self.role.get_race_count(),
+            false => usize::MAX,
+        }
+    }
+
     /// Returns whether a round may try a remote relay.
     fn may_leave_zone(&self, now: Instant, endpoint: &Endpoint) -> bool {
         // A local relay that is busy with the handshakes of a crowd gets more time.
@@ -93,7 +103,8 @@ impl RelaySelector {
                 && (is_busy || (!self.is_overdue(now, attempt) && self.search.attempt_count < BURST_COUNT))
         };
         let is_path_free = self.remote_backoff.is_due(now) && self.open_attempts().all(|attempt| attempt.rank == 0);
-        (self.redirect.is_some() || !self.selected_links().any(|link| link.rank == 0 && link.is_sound()))
+        self.open_attempts().filter(|attempt| attempt.rank > 0).count() < self.get_remote_attempt_limit(now)
+            && (self.redirect.is_some() || !self.selected_links().any(|link| link.rank == 0 && link.is_sound()))
             && !self.open_attempts().any(is_awaited)
             && (is_path_free || !self.has_local_link())
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use blindrelay_client::node::audience::{MAX_TEXT_CHARACTERS, QuestionState};
 use blindrelay_client::node::driver::Shutdown;
-use blindrelay_client::node::{RelayFault, TrustHolder, ViewerConfig, ViewerEnd, ViewerEvent, ViewerNode, ViewerState};
+use blindrelay_client::node::{RelayFault, ViewerConfig, ViewerEnd, ViewerEvent, ViewerNode, ViewerState};
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{DistributorId, Incarnation, Instant, Now, Outbox};
 
@@ -26,8 +26,7 @@ fn create_host(shared: &mut Shared, now: Now, index: u32, instance: u32) -> Emul
     if is_browser {
         access.bootstrap.merge_gateways(context.deployment.get_manifest());
     }
-    let browser = is_browser
-        .then(|| Browser::new(&access.bootstrap, ViewerNode::trust, shared.entropy.fork()).with_standby_tunnels());
+    let browser = is_browser.then(|| Browser::for_viewer(&access.bootstrap, shared.entropy.fork()));
     let config = ViewerConfig { access, trust: None, zone, last_position: None };
     let mut host = EmulatedHost::new(context, Member::Viewer(index), instance.into(), now, |now| {
         ViewerNode::new(config, now, entropy)

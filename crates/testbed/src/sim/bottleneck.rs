@@ -67,6 +67,10 @@ impl SharedQueue {
     pub fn enqueue(&mut self, now: Instant, length: usize) -> Option<Instant> {
         let (time, bottleneck) = (now - self.origin, &self.bottleneck);
         let second = time.as_secs() as usize;
+        let delay_ms = (self.idle_time_us - now.as_micros() as f64) as i64 / 1000;
+        if second >= self.offered_loads.len() && delay_ms > 0 {
+            tracing::debug!(delay_ms, load = ?self.offered_loads.last(), "a shared queue has a backlog");
+        }
         self.offered_loads.resize(second + 1, OfferedLoad::default());
         self.offered_loads[second].datagram_count += 1;
         self.offered_loads[second].byte_count += length as u64;

@@ -53,12 +53,10 @@ pub struct VideoLimit {
     pub lowest_rate: f64,
     /// Whether a rendition beyond the limit stops at once, instead of at a keyframe of a lower one.
     pub is_urgent: bool,
-    /// Whether the video of a resuming viewer starts at a recent or the next keyframe, instead of continuing from the cache.
-    pub skips_backlog: bool,
 }
 
 impl VideoLimit {
-    const NONE: Self = Self { rate: f64::INFINITY, lowest_rate: f64::INFINITY, is_urgent: false, skips_backlog: false };
+    const NONE: Self = Self { rate: f64::INFINITY, lowest_rate: f64::INFINITY, is_urgent: false };
 }
 
 /// The media of an endpoint's batched links, in wire bytes per second.
@@ -159,10 +157,6 @@ impl EgressBudget {
         if limit.is_some() {
             self.next_update = now;
         }
-    }
-
-    pub fn skips_backlog(&self) -> bool {
-        self.video_limit.is_some_and(|limit| limit.skips_backlog)
     }
 
     pub fn viewer_rates(&self) -> ViewerRates {

@@ -21,10 +21,15 @@ impl Endpoint {
         }
     }
 
-    /// Returns whether the [`VideoLimit`] leaves a new feed of `link` no time for the video that its viewer has missed.
-    pub fn skips_backlog(&self, link: LinkId) -> bool {
+    /// Returns whether the owner has no time, in a new feed of `link`, for the video that its viewer has missed.
+    pub fn skips_backlog(&self, now: Instant, link: LinkId) -> bool {
         let link = self.get_link(link);
-        self.budget.skips_backlog() && link.is_some_and(|link| link.config.is_batched && link.join_end == Instant::ZERO)
+        now < self.skip_end && link.is_some_and(|link| link.config.is_batched && link.join_end == Instant::ZERO)
+    }
+
+    /// Makes [`skips_backlog`](Self::skips_backlog) apply until `end`.
+    pub fn skip_backlogs_until(&mut self, end: Instant) {
+        self.skip_end = end;
     }
 
     /// Records the `demand` of the feed of `link`, and returns what it may send, or `None` if `link` is not established.

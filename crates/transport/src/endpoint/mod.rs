@@ -91,6 +91,8 @@ pub struct Endpoint {
     batched_count: usize,
     /// The links in `State::Connecting`.
     connecting_count: usize,
+    /// Until when [`skips_backlog`](Self::skips_backlog) applies.
+    skip_end: Instant,
     /// The UDP payload bytes sent so far, by [`LinkConfig::traffic_class`].
     sent_lengths: [u64; TRAFFIC_CLASS_COUNT],
 }
@@ -122,6 +124,7 @@ impl Endpoint {
             send_interval: SendInterval::default(),
             batched_count: 0,
             connecting_count: 0,
+            skip_end: Instant::ZERO,
             sent_lengths: [0; TRAFFIC_CLASS_COUNT],
         }
     }

@@ -118,6 +118,11 @@ impl Endpoint {
         self.responder.as_ref().is_some_and(|responder| responder.has_viewer_backlog(now))
     }
 
+    /// Returns whether most of the viewers whose handshakes wait have a resumption token.
+    pub fn has_resuming_crowd(&self) -> bool {
+        self.responder.as_ref().is_some_and(Responder::has_resuming_crowd)
+    }
+
     /// Returns whether the waiting handshakes may yield to media: all are of joining viewers, and none has waited long.
     pub fn can_defer_handshakes(&self, now: Instant) -> bool {
         self.responder.as_ref().is_none_or(|responder| responder.can_defer_initiations(now))

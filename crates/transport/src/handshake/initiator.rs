@@ -147,6 +147,9 @@ impl Initiator {
                 _ if is_overloaded => MAX_RETRY_INTERVAL,
                 _ => (elapsed / 4).clamp(MIN_RETRY_INTERVAL, MAX_RETRY_INTERVAL),
             };
+            // A zone's viewers share its link to the others, so more handshakes across it get no more copies in total.
+            let share_count = if self.is_remote { connecting_count.max(TOTAL_COPY_COUNT) } else { TOTAL_COPY_COUNT };
+            let interval = (interval * share_count as u32 / TOTAL_COPY_COUNT as u32).min(MINIMAL_POLICY_INTERVAL);
             self.next_send = now + interval.max((copy_interval * copy_count as u32).min(MAX_RETRY_INTERVAL));
         }
         elapsed < CONNECT_TIMEOUT

@@ -18,6 +18,8 @@ const JOINER_GRACE_PERIOD: Duration = Duration::from_millis(400);
 /// An initiation that has waited this long is dropped, because its initiator is about to give up.
 const QUEUE_TIMEOUT: Duration = Duration::from_millis(2200);
 
+const SAMPLE_COUNT: usize = 32;
+
 /// The source and the ephemeral key.
 pub type InitiationKey = (SocketAddr, [u8; 32]);
 
@@ -53,10 +55,12 @@ impl InitiationQueue {
 
     /// Returns whether all who wait are viewers that play nothing yet, and none has waited for `JOINER_GRACE_PERIOD`.
     pub fn is_deferrable(&self, now: Instant) -> bool {
-        let is_deferrable = |oldest: &QueuedInitiation| {
-            Some(oldest.arrival) > self.last_resumption && now < oldest.arrival + JOINER_GRACE_PERIOD
-        };
-        self.queues[0].is_empty() && self.queues[1].front().is_none_or(is_deferrable)
+        self.queues[0].is_empty() && !self.has_resumption() && self.get_delay(now, true) < JOINER_GRACE_PERIOD
+    }
+
+    /// Returns whether a viewer that resumes is among those who wait.
+    fn has_resumption(&self) -> bool {
+        self.queues[1].front().is_some_and(|oldest| Some(oldest.arrival) <= self.last_resumption)
     }
 
     pub fn has_room(&self, now: Instant, is_viewer: bool) -> bool {
@@ -77,6 +81,12 @@ impl InitiationQueue {
 
     pub fn get_viewer_count(&self) -> usize {
         self.queues[1].len()
+    }
+
+    /// Returns whether most of the viewers who wait resume, judged by the oldest `SAMPLE_COUNT`.
+    pub fn has_resumption_majority(&self) -> bool {
+        let resuming_count = self.queues[1].iter().take(SAMPLE_COUNT).filter(|it| it.is_resuming).count();
+        2 * resuming_count > self.get_viewer_count().min(SAMPLE_COUNT)
     }
 
     /// Removes the newest viewer if more than `limit` wait.

@@ -239,6 +239,10 @@ impl Responder {
         self.queue.get_delay(now, true) >= BUSY_QUEUE_DELAY
     }
 
+    pub fn has_resuming_crowd(&self) -> bool {
+        self.queue.has_resumption_majority()
+    }
+
     pub fn can_defer_initiations(&self, now: Instant) -> bool {
         self.queue.is_deferrable(now)
     }

@@ -143,7 +143,7 @@ fn joiner_on_a_narrow_or_distant_link_gets_its_first_bundle_in_time() {
 
 /// Plays `broadcast` for `duration_ms`, while its server limits the video to `rate`.
 fn play_limited(broadcast: &mut Broadcast, rate: f64, duration_ms: u64) -> Vec<Accepted> {
-    let limit = VideoLimit { rate, lowest_rate: rate, is_urgent: false, skips_backlog: false };
+    let limit = VideoLimit { rate, lowest_rate: rate, is_urgent: false };
     let play_update = |start_ms: u64| {
         broadcast.pair.server.set_video_limit(broadcast.pair.now.instant, Some(limit));
         broadcast.play((duration_ms - start_ms).min(250))

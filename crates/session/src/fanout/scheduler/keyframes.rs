@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use blindrelay_proto::Instant;
 use blindrelay_proto::bundle::LayerSet;
-use blindrelay_proto::timeouts::MAX_KEYFRAME_AGE;
+use blindrelay_proto::timeouts::{MAX_KEYFRAME_AGE, MAX_SEND_INTERVAL};
 use blindrelay_transport::{Endpoint, LinkId, MediaStatus};
 
 use super::layers::find_offered_layer;
@@ -25,7 +25,9 @@ pub const BACKLOG_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_STILL_DELAY_S: f64 = 0.5;
 const MAX_CALL_STILL_DELAY_S: f64 = 0.25;
 const MIN_STILL_INTERVAL: Duration = Duration::from_millis(900);
-/// A busy worker still sends a resuming viewer this much cached video. After an older keyframe, the next is due as soon.
+/// A busy worker continues the video of a viewer that is at most this far behind, as in a planned move.
+const MAX_CONTINUED_LAG: Duration = MAX_SEND_INTERVAL.saturating_mul(2);
+/// Any other starts at a keyframe of at most this age. After an older one, the next is due as soon.
 const MAX_CATCH_UP_AGE: Duration = Duration::from_millis(MAX_KEYFRAME_AGE.as_millis() as u64 / 2);
 
 /// The start of a feed at a cached keyframe.
@@ -149,10 +151,10 @@ impl FeedScheduler {
             .filter(|(index, layer)| *index >= self.next_index && is_keyframe_affordable(*index, *layer, status, cache))
     }
 
-    /// Makes the video of a feed that is over `MAX_CATCH_UP_AGE` behind start at a keyframe that is not.
+    /// Makes the video of a feed that is over `MAX_CONTINUED_LAG` behind start at a keyframe of at most `MAX_CATCH_UP_AGE`.
     pub(super) fn skip_cached_video(&mut self, now: Instant, cache: &Cache, endpoint: &mut Endpoint) {
         let recent_index = cache.find_since(now, MAX_CATCH_UP_AGE);
-        if self.layer > 0 && self.join.is_none() && self.next_index < recent_index {
+        if self.layer > 0 && self.join.is_none() && self.next_index < cache.find_since(now, MAX_CONTINUED_LAG) {
             (self.layer, self.min_switch_index) = (0, self.min_switch_index.max(recent_index));
             endpoint.counters_mut().increment("cached_video_skipped");
         }

@@ -199,7 +199,7 @@ impl FeedScheduler {
         let demand = self.get_demand(now, cache);
         if !std::mem::replace(&mut self.is_started, true) {
             endpoint.start_media(now, link, &demand, self.allowed_layer.into());
-            if endpoint.skips_backlog(link) {
+            if endpoint.skips_backlog(now, link) {
                 self.skip_cached_video(now, cache, endpoint);
             }
         }

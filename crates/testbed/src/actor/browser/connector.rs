@@ -27,6 +27,8 @@ const URGENT_INTERVAL_MS: u64 = 2400;
 const BACKGROUND_INTERVAL_MS: u64 = 100_000;
 const RESTART_INTERVAL_MS: u64 = 20_000;
 const MAX_RESTART_PENALTY_COUNT: usize = 4;
+const MIN_RETURN_INTERVAL_MS: u64 = 4000;
+const MAX_RETURN_PENALTY_COUNT: usize = 8;
 const SILENCE_TIMEOUT_MS: u64 = 1000;
 const UNCLAIMED_TIMEOUT_MS: u64 = 5000;
 /// The player reconsiders its waiting requests at this interval.
@@ -41,9 +43,19 @@ struct Session {
     tunnel: Option<TunnelId>,
 }
 
+/// A tunnel that waits for a session.
+#[derive(Clone, Copy)]
+pub struct Request {
+    pub tunnel: TunnelId,
+    pub address: SocketAddr,
+    /// Whether it leads back into a viewer's zone.
+    pub is_return: bool,
+}
+
 pub struct Connector {
-    /// The tunnels that wait for a session.
-    requests: Vec<(TunnelId, SocketAddr)>,
+    requests: Vec<Request>,
+    /// When the first handshake for a return started, and when the next may, until one succeeds.
+    return_schedule: Option<(Instant, Instant)>,
     /// The handshakes that Chromium delays, with the end of the delay.
     throttled_handshakes: VecDeque<(Instant, SocketAddr)>,
     sessions: Vec<Session>,
@@ -69,6 +81,7 @@ impl Connector {
     pub fn new(entropy: Entropy) -> Self {
         Self {
             requests: Vec::new(),
+            return_schedule: None,
             throttled_handshakes: VecDeque::new(),
             sessions: Vec::new(),
             penalty_times: VecDeque::new(),
@@ -83,8 +96,8 @@ impl Connector {
         }
     }
 
-    pub fn open_tunnel(&mut self, now: Instant, tunnel: TunnelId, address: SocketAddr) {
-        self.requests.push((tunnel, address));
+    pub fn add_request(&mut self, now: Instant, request: Request) {
+        self.requests.push(request);
         self.poll_time = now;
     }
 
@@ -96,7 +109,7 @@ impl Connector {
 
     /// A handshake outlives its request, because Chromium counts abandoning it as a failure.
     pub fn close_tunnel(&mut self, now: Instant, tunnel: TunnelId, outbox: &mut Outbox) {
-        self.requests.retain(|(other, _)| *other != tunnel);
+        self.requests.retain(|request| request.tunnel != tunnel);
         for mut session in self.sessions.extract_if(.., |session| session.tunnel == Some(tunnel)) {
             session.client.close(now, outbox);
         }
@@ -159,7 +172,8 @@ impl Connector {
                     self.opened_addresses.push(address);
                 }
                 let is_expired = has_elapsed(now, session.open_time, UNCLAIMED_TIMEOUT_MS);
-                if let Some(tunnel) = self.take_request(address) {
+                if let Some(Request { tunnel, is_return, .. }) = self.take_request(address) {
+                    self.return_schedule.take_if(|_| is_return);
                     self.sessions[index].tunnel = Some(tunnel);
                     router.handle_opened(now, tunnel);
                 } else if is_expired || self.has_tunnel(address) {
@@ -174,7 +188,7 @@ impl Connector {
                 }
                 let is_last = !self.has_tunnel(address) && !self.is_connecting(address);
                 self.failed_addresses.extend(is_last.then_some(address));
-                if let Some(tunnel) = tunnel.or_else(|| is_last.then(|| self.take_request(address))?) {
+                if let Some(tunnel) = tunnel.or_else(|| Some(is_last.then(|| self.take_request(address))??.tunnel)) {
                     router.handle_closed(now, tunnel);
                 }
             }
@@ -182,8 +196,8 @@ impl Connector {
         }
     }
 
-    fn take_request(&mut self, address: SocketAddr) -> Option<TunnelId> {
-        self.requests.extract_if(.., |(_, other)| *other == address).next().map(|(tunnel, _)| tunnel)
+    fn take_request(&mut self, address: SocketAddr) -> Option<Request> {
+        self.requests.extract_if(.., |request| request.address == address).next()
     }
 
     fn has_tunnel(&self, address: SocketAddr) -> bool {
@@ -202,11 +216,17 @@ impl Connector {
 
     fn start_handshakes(&mut self, now: Instant) {
         while self.penalty_times.pop_front_if(|time| now >= *time + PENALTY_DURATION).is_some() {}
-        self.requests.sort_by_key(|(_, address)| self.failed_addresses.contains(address));
-        for (_, address) in self.requests.clone() {
+        let mut requests = self.requests.clone();
+        requests.sort_by_key(|it| (!self.is_return_due(now, it), self.failed_addresses.contains(&it.address)));
+        for request @ Request { address, .. } in requests {
             let pending_count = self.penalty_times.len() + self.list_handshakes().count();
-            if !self.take_permit(now, address, pending_count) {
+            if !self.take_permit(now, &request, pending_count) {
                 continue;
+            }
+            if request.is_return {
+                let start = self.return_schedule.map_or(now, |(start, _)| start);
+                let interval = ((now - start) / 2).max(Duration::from_millis(MIN_RETURN_INTERVAL_MS));
+                self.return_schedule = Some((start, now + interval));
             }
             self.counters.increment(if self.is_connecting(address) {
                 "quic_handshake_raced"
@@ -222,8 +242,13 @@ impl Connector {
         }
     }
 
+    fn is_return_due(&self, now: Instant, request: &Request) -> bool {
+        request.is_return && self.return_schedule.is_none_or(|(_, time)| now >= time)
+    }
+
     /// `pending_count` is the sum of the penalties and the handshakes in progress.
-    fn take_permit(&mut self, now: Instant, address: SocketAddr, pending_count: usize) -> bool {
+    fn take_permit(&mut self, now: Instant, request: &Request, pending_count: usize) -> bool {
+        let address = request.address;
         let has_web_transport = !has_elapsed(now, self.last_message, SILENCE_TIMEOUT_MS);
         if self.is_connecting(address) {
             return !has_web_transport
@@ -240,7 +265,8 @@ impl Connector {
         if has_web_transport && has_failed {
             let interval_ms =
                 if pending_count < MAX_RESTART_PENALTY_COUNT { RESTART_INTERVAL_MS } else { BACKGROUND_INTERVAL_MS };
-            return has_elapsed(now, self.last_start, interval_ms);
+            return has_elapsed(now, self.last_start, interval_ms)
+                || (self.is_return_due(now, request) && pending_count < MAX_RETURN_PENALTY_COUNT);
         }
         let is_due = has_elapsed(now, self.last_urgent_start, URGENT_INTERVAL_MS);
         if is_due {
@@ -261,6 +287,8 @@ fn constants_equal_those_of_the_player() {
         ("MAX_RESTART_PENALTY_COUNT", MAX_RESTART_PENALTY_COUNT as u64),
         ("RACE_DELAY_MS", RACE_DELAY_MS),
         ("URGENT_INTERVAL_MS", URGENT_INTERVAL_MS),
+        ("MIN_RETURN_INTERVAL_MS", MIN_RETURN_INTERVAL_MS),
+        ("MAX_RETURN_PENALTY_COUNT", MAX_RETURN_PENALTY_COUNT as u64),
         ("SILENCE_TIMEOUT_MS", SILENCE_TIMEOUT_MS),
         ("UNCLAIMED_TIMEOUT_MS", UNCLAIMED_TIMEOUT_MS),
     ] {

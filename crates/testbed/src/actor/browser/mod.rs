@@ -5,20 +5,32 @@ mod connector;
 use std::net::SocketAddr;
 
 use blindrelay_client::node::tunnel::{Carrier, TunnelAction, TunnelRouter};
+use blindrelay_client::node::{TrustHolder, ViewerNode};
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Bootstrap, Counters, Entropy, Instant, Node, Outbox, Trust};
 
-use self::connector::Connector;
+use self::connector::{Connector, Request};
 
 /// The carrier of one client `N`. Its methods take the client's local time.
 pub struct Browser<N> {
     router: TunnelRouter,
     connector: Connector,
     get_trust: fn(&N) -> &Trust,
+    is_return_target: fn(&N, SocketAddr) -> bool,
     /// The QUIC packets since the last `advance`.
     packets: Outbox,
     sent_count: u64,
     received_count: u64,
+}
+
+impl Browser<ViewerNode> {
+    /// Returns the browser of a viewer's page.
+    pub fn for_viewer(bootstrap: &Bootstrap, entropy: Entropy) -> Box<Self> {
+        let mut browser = Self::new(bootstrap, ViewerNode::trust, entropy);
+        browser.router.enable_standby_tunnels();
+        browser.is_return_target = ViewerNode::is_return_target;
+        browser
+    }
 }
 
 impl<N: Node> Browser<N> {
@@ -28,16 +40,11 @@ impl<N: Node> Browser<N> {
             router: TunnelRouter::new(Carrier::WebTransport, bootstrap, entropy.fork()),
             connector: Connector::new(entropy),
             get_trust,
+            is_return_target: |_, _| false,
             packets: Outbox::default(),
             sent_count: 0,
             received_count: 0,
         })
-    }
-
-    /// Returns the browser of a viewer's page.
-    pub fn with_standby_tunnels(mut self: Box<Self>) -> Box<Self> {
-        self.router.enable_standby_tunnels();
-        self
     }
 
     /// Processes a UDP payload from the gateway at `source`, and passes the node's datagrams to `handle_datagram`.
@@ -62,11 +69,13 @@ impl<N: Node> Browser<N> {
         outbox.clear();
         while let Some(action) = self.router.poll_action() {
             match action {
-                TunnelAction::Open { tunnel, gateway, .. } => {
+                TunnelAction::Open { tunnel, gateway, node_address } => {
                     // A WebSocket never opens.
                     let Some(authority) = gateway.url.strip_prefix("https://") else { continue };
-                    let address = authority.trim_end_matches('/').parse();
-                    self.connector.open_tunnel(now, tunnel, address.expect("the deployment's URLs hold addresses"));
+                    let address =
+                        authority.trim_end_matches('/').parse().expect("the deployment's URLs hold addresses");
+                    let is_return = (self.is_return_target)(node, node_address);
+                    self.connector.add_request(now, Request { tunnel, address, is_return });
                 }
                 TunnelAction::Send { tunnel, message } => {
                     self.connector.send_datagram(now, tunnel, &message, &mut self.packets);

@@ -1,0 +1,54 @@
+//! A zone of browsers that loses most or all of its relays.
+
+use blindrelay_testbed::report::Report;
+use blindrelay_testbed::scenario::Scenario;
+use blindrelay_testbed::sim::{FaultConfig, simulate};
+use rayon::prelude::*;
+
+/// The video of the zone's 100 viewers takes about 90% of the last relay's thread, and the encoder grants no early keyframe.
+const LAST_RELAY: &str = "name = 'zone'\nseed = 1\nduration_s = 17\ncluster = { relay_count = 6, roster_count = 1, zone_count = 2 }
+    simulator = { relay_slowdown = 32, zone_link = { bandwidth_kbps = 25000, datagrams_per_s = 100000, queue_ms = 200 } }
+    media.m = { audio_kbps = 32, video_kbps = 1200, obeys_keyframe_requests = false }
+    link.s = { loss_percent = 5, rtt_ms = 20 }\nlink.l = { loss_percent = 20, rtt_ms = 80, jitter_ms = 10 }
+    network = { backbone = 's', publisher = 's', clients = { s = 0.5, l = 0.5 }, carriers = { webtransport = 1 } }
+    broadcast = [{ name = 'b', media = 'm', ramp_s = 6, viewer_count = 200 }]
+    event = [{ at_s = 9.3, action = 'kill', target = 'relay:zone', count = 2 }]";
+
+fn simulate_seeds(text: &str, seed_count: u64) -> Vec<Report> {
+    let simulate_seed = |seed| simulate(&Scenario { seed, ..Scenario::parse(text).unwrap() }, &FaultConfig::default());
+    (1..=seed_count).into_par_iter().map(|seed| simulate_seed(seed).report).collect()
+}
+
+/// The zone's link carries the audio of half of its 50 listeners, and their search for relays must not keep it full.
+#[test]
+fn nine_of_ten_browsers_play_10_s_after_the_restart_of_their_zone() {
+    let text =
+        "name = 'zone'\nseed = 1\nduration_s = 39\ncluster = { relay_count = 15, roster_count = 1, zone_count = 5 }
+        simulator = { zone_link = { bandwidth_kbps = 2200, datagrams_per_s = 1000000, queue_ms = 200 } }
+        media.m = { audio_kbps = 32 }
+        link.s = { loss_percent = 5, rtt_ms = 20 }\nlink.l = { loss_percent = 15, rtt_ms = 60, jitter_ms = 10 }
+        network = { backbone = 's', publisher = 's', clients = { l = 1 }, carriers = { webtransport = 1 } }
+        broadcast = [{ name = 'b', media = 'm', ramp_s = 5, viewer_count = 250 }]
+        event = [{ at_s = 10, action = 'kill', target = 'relay:zone', count = 3, duration_s = 15 }]";
+    for report in simulate_seeds(text, 2) {
+        let second = &report.viewers.timeline[35];
+        assert!(second.viewer_count - second.playing_count <= 5, "{} play:\n{report}", second.playing_count);
+    }
+}
+
+#[test]
+fn audio_resumes_within_2500_ms_at_the_last_relay_of_a_zone() {
+    for report in simulate_seeds(LAST_RELAY, 4) {
+        assert!(report.viewers.total.resume_ms.max.is_some_and(|resume_ms| resume_ms <= 2500), "{report}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "video resumes late")]
+fn video_resumes_within_3_s_at_the_last_relay_of_a_zone() {
+    for seed in 1..=40 {
+        let report =
+            simulate(&Scenario { seed, ..Scenario::parse(LAST_RELAY).unwrap() }, &FaultConfig::default()).report;
+        assert!(report.viewers.total.video_resume_ms.max <= Some(3000), "video resumes late:\n{report}");
+    }
+}
