@@ -143,6 +143,9 @@ impl CallNode {
                 }
                 if matches!(role, Role::Listener) {
                     path.presence = Presence::Absent;
+                } else if is_current && now.instant < path.answer_deadline && self.session.has_call() {
+                    // The latest proposal is void. Its deadline stays, or a relay could hold the call with this message.
+                    self.session.propose_path(now, path.route.clone(), path.create_proposal(true));
                 }
             }
             (_, Message::CallStatus { peer_rate, added_interval_ms, refuses_video }) if is_current => {

@@ -9,6 +9,7 @@ mod network;
 mod outages;
 mod paths;
 mod relay_limit;
+mod rolling_restart;
 mod stalls;
 mod totals;
 mod transfers;

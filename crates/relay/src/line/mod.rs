@@ -266,6 +266,15 @@ impl Line {
         let previous_link = transit.current();
         transit.advance(context);
         if let Some(link) = previous_link.filter(|link| transit.current() != Some(*link)) {
+            // A proposal that is on its way to the previous relay is void too.
+            let has_new_link = transit.current().is_some();
+            for source in
+                self.sources.iter().filter(|source| has_new_link && source.presence == Some(Presence::Transit))
+            {
+                if !self.bridges.contains(source.link) {
+                    context.endpoint.send(source.link, &Message::Unbridged);
+                }
+            }
             self.bridges.remove_transit(context, link);
         }
         let is_bridged = transit.current().is_some_and(|link| self.bridges.contains(link));

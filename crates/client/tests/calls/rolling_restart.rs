@@ -1,0 +1,72 @@
+//! A call continues while all relays restart in turn.
+
+use std::ops::Range;
+
+use blindrelay_client::{CallEvent, LinkProfile};
+use blindrelay_proto::Entropy;
+
+use crate::network::Network;
+use crate::paths::send_frames;
+
+const RELAY_COUNT: u8 = 5;
+const FRAME_INTERVAL_MS: usize = 20;
+
+struct ObservedCall {
+    network: Network,
+    /// By party, the time since its latest frame.
+    silences_ms: [usize; 2],
+    max_silence_ms: usize,
+}
+
+impl ObservedCall {
+    /// Each party sends `frame_count` frames, and neither may miss one.
+    fn send_frames(&mut self, frame_count: usize) {
+        for _ in 0..frame_count {
+            send_frames(&mut self.network, 1);
+            for (events, silence_ms) in self.network.events.iter_mut().zip(&mut self.silences_ms) {
+                assert!(!events.iter().any(|event| matches!(event, CallEvent::Gap { .. })), "a frame is missing");
+                let has_frame = events.drain(..).any(|event| matches!(event, CallEvent::Frame(_)));
+                *silence_ms = if has_frame { 0 } else { *silence_ms + FRAME_INTERVAL_MS };
+                self.max_silence_ms = self.max_silence_ms.max(*silence_ms);
+            }
+        }
+    }
+}
+
+/// Restarts the relays 40 times in random rounds, with the timing of real processes that carry other calls too.
+/// Returns the longest time in which a party got no frame.
+fn measure_max_silence_ms(seed: u64) -> usize {
+    let mut network = Network::new(RELAY_COUNT, seed);
+    network.add_caller(LinkProfile { rtt_ms: 80.0, jitter_ms: (seed % 3 * 4) as f64, ..LinkProfile::default() });
+    network.run_for(3000);
+    let mut entropy = Entropy::from_seed(seed);
+    let mut draw_number = |range: Range<usize>| range.start + entropy.generate_u64() as usize % range.len();
+    let mut call = ObservedCall { network, silences_ms: [0; 2], max_silence_ms: 0 };
+    let mut indexes = Vec::new();
+    call.send_frames(200);
+    for _ in 0..40 {
+        if indexes.is_empty() {
+            indexes.extend(0..usize::from(RELAY_COUNT));
+        }
+        let index = indexes.swap_remove(draw_number(0..indexes.len()));
+        call.network.run_for(draw_number(0..FRAME_INTERVAL_MS) as u64);
+        call.network.relays[index].node.node_mut().start_drain(call.network.now);
+        call.send_frames(draw_number(50..90));
+        while !call.network.relays[index].node.node().is_drained() {
+            call.send_frames(1);
+        }
+        call.network.relays[index].is_partitioned = true;
+        call.send_frames(draw_number(2..20));
+        call.network.restart_relay(index);
+        call.send_frames(draw_number(25..50));
+    }
+    call.max_silence_ms
+}
+
+/// A proposal that a transit's change or a crossing proposal had voided was repeated only after 700 ms. With the
+/// seed 1032, the transit changes before the source's bridge exists.
+#[test]
+fn rolling_restart_interrupts_a_call_for_at_most_400_ms() {
+    let silences_ms = Vec::from_iter((0..40).chain([1032]).map(measure_max_silence_ms));
+    assert!(silences_ms.iter().all(|silence_ms| *silence_ms <= 400), "longest silences by seed: {silences_ms:?}");
+}
