@@ -127,6 +127,7 @@ Language models wrote these reviews. None is an outside audit.
 | --- | --- |
 | [review-promises](review-promises.md) | The promises against recorded runs |
 | [promise-check](promise-check.md) | The promises of 0.4.0 against real commands and browsers |
+| [reproduction-runs](reproduction-runs.md) | The scripts that showed faults of earlier releases, on 0.4.0 |
 | [review-cryptography](review-cryptography.md) | The cryptography |
 | [review-cryptography-2](review-cryptography-2.md) | The cryptography, parsers and tests of version 2 |
 | [review-cryptography-3](review-cryptography-3.md) | Clock rates, batched signatures, call probes, the gateway's loop and the changed tests |

@@ -60,6 +60,9 @@ The wrong guess was that the moves lost the frames. With the longer drain, on a 
 | All processes on three CPUs | 3.8 to 6.1 s in seven runs, and 14.5 s in one | 0 in seven runs. 9,498 of 320,000 in that one, all in a stall before the drain |
 | Roster, listed relays and publisher on one CPU, the others on two | 5.6 to 7.5 s | 0 in six runs |
 
+At `ed885890`, on five CPUs of a machine with a load average of about 240, nine runs of nine lost no frame. Six had audio only, and every relay had served a viewer
+after 4.2 to 5.3 s. Three also had 1.2 Mbit/s of video, and took 4.8 to 5.8 s.
+
 CI's script still does not judge lost frames. It lost none in six runs, but any stall of its host of over a second loses some. The SDK's tests judge them on virtual time.
 
 ## What a thief tries
