@@ -72,3 +72,16 @@ Of 400 simulated transit calls with video, each under 20 restarts of the reporte
 | All three, chosen | 3 | 98 |
 
 Scanning for the reporter during the drain changed nothing. In the one remaining case that was traced, the call stayed at the draining relay for all 4 s.
+
+**Void proposals.** At `ed885890` the real calls lost 9 frames in the 100th restart and 31 in the 135th, and nothing in 231 and 243. Three of those runs had logs, in which 44 of 4,867 moves repeated
+over 600 ms of media. A source had proposed a path through a transit whose far relay then changed, or both parties' proposals had crossed. Either voids the proposal, and the source waited 700 ms for
+its answer. In the traced loss the reporter's process also stood still for 750 ms, and the replay was stale. The wrong guess was that the simulator would show the loss: it had none in 12,000 restarts with the
+real timing, but it showed the waits.
+
+| Change | Of 160 simulated calls under 40 restarts, those with a silence over 400 ms | Seed 1032 | Of 400 transit calls, those that lost frames |
+| --- | --- | --- | --- |
+| None | 5, of up to 840 ms | Lost frames | 3 |
+| The source repeats its proposal at once when its path is unbridged | 0 | Lost frames | Not measured |
+| The relay also tells sources without a bridge that its transit has changed | 0 | No loss | 0 |
+
+The repetition leaves the proposal's deadline unchanged, or a hostile relay could hold a call with that message.
