@@ -66,9 +66,10 @@ The remaining handshakes follow suspicions of lossy links: in one outage of 6 s,
 
 Not built: relays could hold the viewers' nonces during the outage, so that the proof follows the header. The first share arrives only about 80 ms before the proof does now.
 
-**The failed run** lost three frames that were captured just before the crash, and the bound allows 2.7. The simulator always lost one. Its timers are exact, whereas a real
-bundle's timer drifts against the 20 ms frames, so the bundle waited for up to 20 ms after its second frame. A bundle without video now ends with a frame.
-One or two frames still die with the publisher. About one viewer in twenty also loses its last batch, which no later packet reveals.
+**The failed run** lost 3.2 frames for each viewer, and the bound allows 2.7. Its timeline was not kept. In all other runs that I examined, the steady loss is the frames that were captured just before
+the crash: one or two die with the publisher, and some viewers also lose their last batch, which no later packet reveals. That adds 0.2. The simulator always loses 1.2, because its timers are exact.
+A real bundle's timer drifted against the 20 ms frames, so a bundle waited for up to 20 ms after its second frame, and a few more milliseconds of delay would cost a third. A bundle without video now
+ends with a frame. That this was the cause is not proved: of 24 small runs each, the worst lost 2.7 frames before and 2.5 after.
 
 ## Frames before a pause
 
