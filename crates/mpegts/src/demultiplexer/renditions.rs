@@ -82,3 +82,41 @@ impl RenditionGrouper {
         Some(self.renditions.iter_mut().filter_map(take_picture).collect())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{CodecParameters, Program};
+
+    /// Asserts that each of 60 pictures is released once, if the second rendition is `lag_count` pictures behind the first.
+    fn assert_single_release(lag_count: u64) {
+        let (mut grouper, mut times_us) = (RenditionGrouper::new(2), Vec::new());
+        for index in 0..60 + lag_count {
+            for (rendition, index) in [(1, index), (2, index.wrapping_sub(lag_count))] {
+                if index < 60 {
+                    grouper.push_picture(AccessUnit {
+                        rendition,
+                        is_keyframe: index == 0,
+                        presentation_time_us: 1_000_000 + index * 40_000,
+                        parameters: CodecParameters { program: Program::default(), picture: Some(Default::default()) },
+                        payload: Default::default(),
+                    });
+                }
+                times_us.extend(std::iter::from_fn(|| grouper.poll_group()).map(|group| group[0].presentation_time_us));
+            }
+        }
+        assert_eq!(times_us.len(), 60, "a picture is released twice");
+    }
+
+    #[test]
+    fn rendition_that_is_one_picture_behind_repeats_no_picture() {
+        assert_single_release(1);
+    }
+
+    /// A known issue: the lag is learned from pictures that were late.
+    #[test]
+    #[should_panic(expected = "a picture is released twice")]
+    fn rendition_that_is_four_pictures_behind_repeats_no_picture() {
+        assert_single_release(4);
+    }
+}

@@ -263,6 +263,19 @@ fn recording_counts_damage_wherever_it_discards_input() {
     }
 }
 
+/// A known issue. Without ffmpeg it cannot be shown, and fails with the expected message.
+#[test]
+#[should_panic(expected = "a picture is truncated")]
+fn no_picture_of_a_live_input_is_released_too_early() {
+    assert!(!is_ffmpeg_missing(), "cannot test whether a picture is truncated");
+    let units = encode_units(4, &format!("{H264_OPUS} -an -sc_threshold 0"));
+    let mut starts = list_starts(&units);
+    starts[70..].iter_mut().for_each(|start| *start -= 9);
+    let (groups, _) = demultiplex([&packetize_units(&units, &starts, Style::Unbounded)[..]]);
+    let is_whole = |group: &Vec<AccessUnit>| units.iter().any(|unit| unit.payload == group[0].payload);
+    assert!(groups.iter().all(is_whole), "a picture is truncated");
+}
+
 #[test]
 fn picture_that_was_released_too_early_is_counted_once() {
     if is_ffmpeg_missing() {
