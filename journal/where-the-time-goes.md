@@ -52,3 +52,8 @@ A second run on the same machines, with seed 9121 and twelve more relays that di
 2. **The product's own misses are at a zone's last relay.** It was at 0.66 cores once it had settled. But 667 handshakes, 200 call parties, the missed video and a keyframe arrive within a second, and for 2 to 3 s a round over its viewers took 400 to 800 ms.
    Viewers then lost their video and waited for a keyframe. Its profile is flat (one machine, 1,000 viewers): the kernel 31%, QUIC's cipher 11%, public keys 8% and copies 7%.
 3. **Everywhere else the clients wait for fixed timers and round trips,** on machines that are over a third idle. Loss costs only 20 to 140 ms.
+
+## Five nights
+
+**The question.** What breaks first with 200,000 browsers at the full rate, 10,000 joins a second and 20,000 removals at once? It has run [only without video](browser-night.md#five-nights-without-video). Its 160 relays
+allow at most 80 zones of two, so that is the layout, with a few spare machines from which a probe selects those with the least steal time.
