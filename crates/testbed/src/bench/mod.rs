@@ -74,6 +74,9 @@ pub struct BenchArgs {
     /// The number of processes for this machine's viewers and calls [default: by load and CPU count]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..=1000))]
     generators: Option<u32>,
+    /// Pin each generator to one CPU, in turn over those that --relay-cpus leaves. For a machine that runs nothing else
+    #[arg(long)]
+    pin_generators: bool,
     /// Keep the nodes' disks and logs in a new directory below this one [default: a temporary one, removed]
     #[arg(long, value_name = "DIRECTORY")]
     keep_files: Option<PathBuf>,
@@ -124,6 +127,7 @@ struct Options {
     wall_origin: Option<Instant>,
     relay_cpus: Vec<usize>,
     generator_count: Option<u32>,
+    pins_generators: bool,
     parent_directory: Option<PathBuf>,
     /// Whether the supervisor samples the machine's counters, which only a saved record has a use for.
     samples_machine: bool,
@@ -184,6 +188,7 @@ impl BenchArgs {
             wall_origin: self.start_at.map(clock::convert_start_time).transpose()?,
             relay_cpus: self.relay_cpus.clone(),
             generator_count: self.generators,
+            pins_generators: self.pin_generators,
             parent_directory: self.keep_files.clone(),
             samples_machine: self.record.is_some(),
             _reservation: reservation,
@@ -247,6 +252,19 @@ fn fault_targets_know_that_each_host_is_a_zone() {
     let args = BenchArgs { shard: Some((0, 3)), hosts, publisher_host: true, base_port: 7400, ..BenchArgs::default() };
     let text = "name = 'zones'\nseed = 1\nduration_s = 5\ncluster = { relay_count = 6, roster_count = 1 }";
     assert_eq!(args.create_options(text.into()).unwrap().scenario.cluster.zone_count, 2);
+}
+
+#[test]
+fn pinned_generators_take_the_cpus_in_turn() {
+    let cpus = placement::list_other_cpus(&[]).unwrap();
+    let generator_count = cpus.len() + 1;
+    let args = BenchArgs { generators: Some(generator_count as u32), pin_generators: true, ..BenchArgs::default() };
+    let options = args.create_options(include_str!("../../../../scenarios/smoke.toml").into()).unwrap();
+    let plan = crate::plan::Plan::new(options.scenario.clone());
+    let processes = placement::create_processes(&options, &plan, "unused".as_ref()).unwrap();
+    let generators = processes.iter().filter(|process| process.role == crate::record::ProcessRole::Generator);
+    let expected = Vec::from_iter(cpus.iter().cycle().take(generator_count).map(|cpu| vec![*cpu]));
+    assert_eq!(Vec::from_iter(generators.map(|process| process.config.cpus.clone())), expected);
 }
 
 #[test]

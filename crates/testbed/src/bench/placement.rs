@@ -112,14 +112,18 @@ pub fn create_processes(options: &Options, plan: &Plan, directory: &Path) -> any
     if let Some((shard_index, shard_count)) = layout.get_client_shard() {
         let count =
             options.generator_count.unwrap_or_else(|| choose_generator_count(plan, shard_count, other_cpus.len()));
-        for residue in (0..count).map(|index| index * shard_count + shard_index) {
+        let residues = (0..count).map(|index| index * shard_count + shard_index);
+        for (residue, cpu) in residues.zip(other_cpus.iter().cycle()) {
             let share = Share {
                 clients: Some((residue, count * shard_count)),
                 streams: Vec::new(),
                 is_standby: false,
                 distributor: None,
             };
-            add_process(ProcessRole::Generator, residue, Job::Generator(share), other_cpus.clone());
+            // A guest's scheduler otherwise queues generators on one CPU while others are idle. Pinning is off by default,
+            // because a pinned generator cannot avoid other programs. See `journal/where-the-time-goes.md`.
+            let cpus = if options.pins_generators { vec![*cpu] } else { other_cpus.clone() };
+            add_process(ProcessRole::Generator, residue, Job::Generator(share), cpus);
         }
     }
     Ok(processes)
