@@ -57,3 +57,11 @@ A second run on the same machines, with seed 9121 and twelve more relays that di
 
 **The question.** What breaks first with 200,000 browsers at the full rate, 10,000 joins a second and 20,000 removals at once? It has run [only without video](browser-night.md#five-nights-without-video). Its 160 relays
 allow at most 80 zones of two, so that is the layout, with a few spare machines from which a probe selects those with the least steal time.
+
+The first run, at `ed885890` with seed 9101, collapsed from 110,000 viewers on, and delivered 54% of the steady frames. P1 to P4 held, with a longest lockout of 2,249 ms. Its timings are void, by my mistake: I had given the generators the idle
+scheduling policy, so that relays would preempt them. They were then runnable all the time and ran for 57% of it, while 1 to 2 of each machine's 8 CPUs were idle. They lagged by 502 ms at p99 and up to 12 s. The distributors took 2.3 cores for 5,000 joins a second.
+
+## Pinning
+
+The first table's samples show the same at nice 10: a zone's generators waited for a CPU for 0.4 to 1.5 s in each second, and its relays for 0.1 to 0.3 s, while up to five CPUs were idle.
+**The question** is how much of the queues and of the tail remains with one process on each CPU, on hosts that a probe has selected.
