@@ -7,6 +7,7 @@ mod key_streams;
 mod peers;
 mod pressure;
 mod small_streams;
+mod standby_hints;
 mod status;
 mod worker_availability;
 
@@ -139,6 +140,7 @@ pub struct RelayNode {
     anonymous_links: BTreeSet<LinkId>,
     /// The viewer that was last asked to move.
     last_redirected: LinkId,
+    standby_hints: standby_hints::StandbyHints,
     next_grant_check: Instant,
     last_handshake: Instant,
     small_streams: small_streams::SmallStreams,
@@ -180,6 +182,7 @@ impl RelayNode {
             queued_bundles: Vec::new(),
             anonymous_links: BTreeSet::new(),
             last_redirected: LinkId(u64::MAX),
+            standby_hints: Default::default(),
             next_grant_check: now.instant + GRANT_CHECK_INTERVAL,
             last_handshake: Instant::ZERO,
             small_streams: Default::default(),

@@ -156,6 +156,8 @@ pub enum Message {
     SetIsolated(bool),
     /// Like `SourceLost`, to the viewers of a worker that has many. They start their search later.
     CrowdSourceLost,
+    /// The relay with this key, of the sender's zone, runs again. A viewer in a browser opens a standby session to it.
+    StandbyRelay(ExchangeKey),
 }
 
 /// What a viewer and its relay exchange about a key stream. Its `Announce`, `Reply` and `KeySlice` need no such envelope.

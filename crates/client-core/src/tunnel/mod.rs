@@ -22,6 +22,7 @@ use blindrelay_proto::timeouts::MAX_ROUND_TRIP;
 use blindrelay_proto::{
     Bootstrap, Counters, Entropy, Gateway, Instant, ManifestId, Outbox, Reachable, Transmit, Trust, VerifyingKey,
 };
+use blindrelay_session::ZoneId;
 use blindrelay_transport::LinkStatus;
 
 pub use self::carrier::{Carrier, CarrierEvent, TunnelFault};
@@ -99,6 +100,8 @@ pub enum TunnelAction {
 struct DirectoryEntry {
     gateways: Vec<Gateway>,
     is_relay: bool,
+    /// Only relays of the manifest and enrolled ones have one.
+    zone: Option<ZoneId>,
     /// The node's index among the relays or the roster nodes.
     node_index: usize,
     /// Whether the node has stopped reporting what it is sent. Its own datagrams then do not show that UDP works.
@@ -184,6 +187,7 @@ impl TunnelRouter {
                 self.directory.remove(&contact.address);
             }
             self.add_nodes(&Vec::from_iter(trust.enrolled_relays().iter().cloned()), true);
+            self.update_zones(trust);
         }
         if std::mem::replace(&mut self.manifest_id, trust.manifest_id()) == self.manifest_id {
             return;
@@ -195,6 +199,7 @@ impl TunnelRouter {
         self.add_nodes(&manifest.distributors, true);
         self.add_nodes(&manifest.roster, false);
         self.roster_fallbacks = manifest.roster.iter().map(|_| Fallback::default()).collect();
+        self.update_zones(trust);
     }
 
     /// Takes the state of one of the client's links, which shows a network that drops only outbound UDP.

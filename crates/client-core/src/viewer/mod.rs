@@ -11,11 +11,12 @@ mod relay_monitor;
 mod renditions;
 mod reorder_buffer;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::ops::Range;
 
 use blindrelay_e2ee::{Announcement, BroadcastReceiver, KeyStreamRequest, Position, split_hello};
+use blindrelay_proto::manifest_fetch::create_probe;
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::timeouts::OUTAGE_NOTICE_INTERVAL;
 use blindrelay_proto::{
@@ -59,6 +60,8 @@ pub struct ViewerNode {
     entropy: Entropy,
     zone: Option<String>,
     needs_gateway: bool,
+    /// The relays to which the next `advance` sends a probe, which makes the driver open a tunnel.
+    standby_addresses: BTreeSet<SocketAddr>,
     relay_monitor: RelayMonitor,
     /// The link that delivers the stream, and its relay.
     media_link: Option<LinkId>,
@@ -113,6 +116,7 @@ impl ViewerNode {
             entropy,
             zone: config.zone,
             needs_gateway: false,
+            standby_addresses: BTreeSet::new(),
             relay_monitor: RelayMonitor::new(now.instant),
             media_link: None,
             relay: None,
@@ -356,6 +360,9 @@ impl ViewerNode {
                     self.select_relays(&Bootstrap::default());
                 }
             }
+            Message::StandbyRelay(key) => self
+                .standby_addresses
+                .extend(self.connection.selector.find_local_address(key).filter(|_| self.needs_gateway)),
             Message::Welcome { .. } => {}
             _ => self.connection.endpoint.counters_mut().increment("unexpected_message"),
         }
@@ -544,6 +551,9 @@ impl Node for ViewerNode {
             self.advance_question(now);
             self.process_receiver_output(now);
             self.update_idle_state(now.instant);
+            while let Some(address) = self.standby_addresses.pop_first() {
+                outbox.push(address, &create_probe(self.connection.trust.organization(), &mut self.entropy));
+            }
         }
         self.connection.endpoint.advance(now, outbox);
         self.process_events(now);

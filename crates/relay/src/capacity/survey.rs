@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use blindrelay_proto::{Contact, Entropy, ExchangeKey, Instant, Reachable, RelayEntry};
+use blindrelay_session::message::{DRAINING_LOAD, FULL_LOAD};
 use blindrelay_transport::{Endpoint, Event, LinkId};
 
 use super::balance::{CRITICAL_LOAD, Sample, WorkerLoad};
@@ -17,6 +18,8 @@ const MIN_BALANCED_VIEWER_COUNT: usize = 16;
 const IDLE_PROBE_PERIOD: u64 = 4;
 /// A worker at a critical load probes this many relays of its zone, and as many others, in each update.
 const CRITICAL_PROBE_COUNT: usize = 4;
+/// In a zone with more other relays, the TLS handshakes of a failover spread well enough without standby sessions.
+const MAX_STANDBY_RELAY_COUNT: usize = 2;
 
 struct Probe {
     key: ExchangeKey,
@@ -32,6 +35,8 @@ pub struct Survey {
     queues: [Vec<Vec<Contact>>; 2],
     /// The relays that have just enrolled. Viewers can move there once they have a sample.
     new_relays: BTreeSet<ExchangeKey>,
+    /// The relays of a small own zone that have answered again after an absence or a drain.
+    returned_relays: BTreeSet<ExchangeKey>,
     probes: VecDeque<Probe>,
     samples: BTreeMap<ExchangeKey, Sample>,
     update_count: u64,
@@ -51,6 +56,7 @@ impl Survey {
             entropy,
             queues: Default::default(),
             new_relays: BTreeSet::new(),
+            returned_relays: BTreeSet::new(),
             probes: VecDeque::new(),
             samples: BTreeMap::new(),
             update_count: 0,
@@ -59,6 +65,15 @@ impl Survey {
 
     pub fn samples(&self) -> &BTreeMap<ExchangeKey, Sample> {
         &self.samples
+    }
+
+    pub fn take_returned_relays(&mut self) -> BTreeSet<ExchangeKey> {
+        std::mem::take(&mut self.returned_relays)
+    }
+
+    /// Returns whether the relay with `key` answered its latest probe, and was not full.
+    pub fn has_spare_capacity(&self, key: &ExchangeKey) -> bool {
+        self.samples.get(key).and_then(|sample| sample.load).is_some_and(|load| load < FULL_LOAD)
     }
 
     /// Starts a handshake with the next relay of the own zone if `is_local`, or else with one of another zone.
@@ -160,7 +175,14 @@ impl Survey {
     fn finish_probe(&mut self, now: Instant, index: usize, load: Option<u32>, own_load: u32, endpoint: &mut Endpoint) {
         if let Some(Probe { key, is_local, links, .. }) = self.probes.remove(index) {
             links.into_iter().for_each(|link| endpoint.close(link));
-            self.samples.insert(key, Sample { is_local, load, own_load, time: now });
+            let previous = self.samples.insert(key, Sample { is_local, load, own_load, time: now });
+            if is_local
+                && previous.is_some_and(|sample| sample.load.is_none_or(|load| load == DRAINING_LOAD))
+                && self.has_spare_capacity(&key)
+                && self.samples.values().filter(|sample| sample.is_local).count() <= MAX_STANDBY_RELAY_COUNT
+            {
+                self.returned_relays.insert(key);
+            }
         }
     }
 }

@@ -161,6 +161,7 @@ impl RelayNode {
         if self.capacity.is_balancing() {
             self.update_small_streams(now);
             self.close_silent_viewers(now);
+            self.send_standby_hints();
             self.endpoint.update_resumption_keys(now);
         }
         if self.drain_deadline.is_none() {

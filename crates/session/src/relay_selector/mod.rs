@@ -452,6 +452,12 @@ impl RelaySelector {
         }
     }
 
+    /// Returns an address of the candidate with `key`, if that is in the viewer's zone.
+    pub fn find_local_address(&self, key: ExchangeKey) -> Option<SocketAddr> {
+        let entries = self.candidates.entries.iter().filter(|entry| !self.is_remote(entry.rank));
+        entries.map(|entry| entry.candidate.contact).find(|contact| contact.key == key).map(|contact| contact.address)
+    }
+
     /// Moves from the selected `link` to the relay with the key `target`, if that is a candidate, states a load below
     /// `max_load` and delivers as well.
     pub fn handle_redirect(&mut self, now: Instant, link: LinkId, target: ExchangeKey, max_load: u32) {

@@ -9,6 +9,7 @@ mod narrow_links;
 mod questions;
 mod renditions;
 mod scenarios;
+mod standby_sessions;
 mod zones;
 
 use std::collections::BTreeMap;
