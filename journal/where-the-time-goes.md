@@ -65,3 +65,27 @@ scheduling policy, so that relays would preempt them. They were then runnable al
 
 The first table's samples show the same at nice 10: a zone's generators waited for a CPU for 0.4 to 1.5 s in each second, and its relays for 0.1 to 0.3 s, while up to five CPUs were idle.
 **The question** is how much of the queues and of the tail remains with one process on each CPU, on hosts that a probe has selected.
+
+The probe runs one zone's load for 20 s on each of 42 machines. Their steal time was 0 to 49%, and the 33 best had up to 24%. All three runs have the same product and seed, and the last two the same machines, with links of 419 / 857 / 1,435 Mbit/s.
+
+| Machines | Generator's lag, p99 / max, ms | Steady frames frozen | Waits over 3 s | Resumption; restart, p99, ms | Bounds missed, of 12 |
+| --- | --- | --- | --- | --- | --- |
+| As they came | 35 / 5,796 | 1.173% | 5,110 | 2,091; 1,361 | 9 |
+| Selected | 23 / 548 | 0.019% | 1,183 | 2,225; 1,190 | 3 |
+| Selected, and pinned | 13 / 694 | 0.017% | 110 | 1,627; 1,077 | 2 |
+
+So `bench` now has `--pin-generators`. A pinned zone's generators wait for 0.2 to 0.6 s in a second.
+
+## Standby sessions after a restart
+
+All 110 waits were in one zone, which missed in the same way in all three runs, as did several zones in the surge. Its ingest relay died 32 s after the zone's other relay had restarted. A browser's standby session had died with that relay, and nothing reopened it.
+So about 600 of 815 viewers began their failover with TLS, at a thread that was full. Those handshakes took 0.6 to 1.8 s. From 0.4 s on the viewers tried other zones, where a feed starts without video, and 67 lacked it for 3 to 11 s.
+
+| Option | Why, or why not |
+| --- | --- |
+| The page retries on a timer | Each try at a dead relay costs one of about nine [penalties](bug-webtransport-throttling.md), and the affordable 20 s are too slow for the surge |
+| A `Redirect` that no load satisfies | It needs no new message, but a viewer ignores redirects to a relay that failed it in the last 120 s. Those are the viewers in question |
+| **The relay announces a neighbor's return** | Its survey already probes the zone twice a second. A page then sends one probe, which opens the session, and keeps the sessions of its zone before older ones |
+
+The announcements are spread over 6.5 s and repeated twice, because a page needs up to 10 s to notice that its old session is dead. A zone of over three relays has none: a rolling restart would cost each viewer a handshake for each relay, and its failovers spread anyway.
+My first test passed without the change: from a round trip of 200 ms on, a viewer keeps a spare link, which reopens the session.
