@@ -89,3 +89,5 @@ So about 600 of 815 viewers began their failover with TLS, at a thread that was 
 
 The announcements are spread over 6.5 s and repeated twice, because a page needs up to 10 s to notice that its old session is dead. A zone of over three relays has none: a rolling restart would cost each viewer a handshake for each relay, and its failovers spread anyway.
 My first test passed without the change: from a round trip of 200 ms on, a viewer keeps a spare link, which reopens the session.
+
+**The question** for the next run is whether that ends these misses at full size, also in the surge, together with the [changes at a crowded relay](bug-peak-failures.md).
