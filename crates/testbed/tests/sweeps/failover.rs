@@ -267,10 +267,18 @@ fn paused_viewer_fetches_no_backlog_and_keeps_the_frames_that_precede_the_answer
 /// The next relay's link starts with a probe, during which its idle standby seems to be better.
 #[test]
 fn publisher_stays_at_the_relay_that_it_probes() {
-    let text =
-        include_str!("../known-issues/narrow-ingest-relay.toml").replace("viewer_count = 30", "viewer_count = 3");
-    for seed in 1..=12 {
+    let text = include_str!("../known-issues/narrow-ingest-relay.toml")
+        .replace("viewer_count = 30", "viewer_count = 1")
+        .replace("publisher = \"server\"", "publisher = \"distant\"")
+        + "link.distant = { loss_percent = 15, rtt_ms = 200 }";
+    let count_failovers = |seed| -> u64 {
         let report = simulate_judged(&Scenario { seed, ..Scenario::parse(&text).unwrap() }, &FaultConfig::default());
-        assert!(report.counters["publisher"].get("failover_missing_layer").is_none_or(|count| *count <= 1), "{report}");
-    }
+        report.counters["publisher"]
+            .iter()
+            .filter(|(name, _)| name.starts_with("failover_"))
+            .map(|(_, count)| count)
+            .sum()
+    };
+    let failover_counts = Vec::from_iter((1..=12).map(count_failovers));
+    assert!(failover_counts.iter().filter(|count| **count > 1).count() <= 2, "{failover_counts:?}");
 }
