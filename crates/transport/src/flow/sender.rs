@@ -107,6 +107,8 @@ pub struct FlowSender {
     /// The bytes of the source symbols of `blocks`.
     block_length: usize,
     last_sent: Instant,
+    /// No block has an earlier `repair_start`. It spares most turns of a link the cache miss on `blocks`.
+    earliest_repair_start: Instant,
     oldest_sequence: u16,
     /// The blocks before this offset have no due symbols.
     first_due_offset: u16,
@@ -141,6 +143,7 @@ impl FlowSender {
         latest_repair_start: Instant,
         mut get_count: impl FnMut(usize) -> usize,
     ) {
+        self.earliest_repair_start = self.earliest_repair_start.min(latest_repair_start);
         for block in batch.iterate_blocks() {
             let block = SentBlock {
                 planned_count: get_count(block.source_count()) as u32,
@@ -259,6 +262,9 @@ impl FlowSender {
     /// Discards the blocks whose first burst ended before `min_repair_start`. One whose repair the pacer still holds
     /// back, or has sent since then, gets up to `burst_allowance` more.
     pub fn expire_blocks(&mut self, min_repair_start: Instant, burst_allowance: Duration) {
+        if self.earliest_repair_start >= min_repair_start {
+            return;
+        }
         let is_expired = |block: &SentBlock| {
             let is_in_repair =
                 block.answer_count > 0 && (block.get_due_count() > 0 || block.last_sent >= min_repair_start);
@@ -267,6 +273,8 @@ impl FlowSender {
         while self.blocks.front().is_some_and(is_expired) {
             self.remove_oldest_block();
         }
+        self.earliest_repair_start =
+            self.blocks.iter().map(|block| block.repair_start).fold(Instant::MAX, Instant::min);
     }
 
     /// Returns the position of the oldest block.
@@ -459,6 +467,7 @@ impl FlowSender {
             }
             if block.get_due_count() == 0 {
                 block.repair_start = block.repair_start.min(block.last_sent);
+                self.earliest_repair_start = self.earliest_repair_start.min(block.repair_start);
                 self.first_due_offset += 1;
             }
         }
