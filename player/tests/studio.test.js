@@ -127,7 +127,7 @@ test("an editor replaces a broadcast, stays on air when hidden or reloaded, and 
   await studio.pressButton("Replace it");
   await studio.waitForState("live", "On air");
   await command.exit;
-  await Promise.all([waitForColors(player, EDITOR.colors), player.waitForTone(EDITOR.toneHz)]);
+  await Promise.all([player.waitForPicture(360, EDITOR.colors), player.waitForTone(EDITOR.toneHz)]);
 
   await studio.pressButton("Mute");
   await studio.reloadPage();
