@@ -73,10 +73,11 @@ A model that wrote none of the changes read each changed line of an existing tes
 
 | Change | Now | Result |
 | --- | --- | --- |
-| `eb0204ec`: damage no longer fails a file of MPEG-TS, only a skipped picture does | The former test was wrong only for joined segments | **A loss with exit code 0.** With its middle third zeroed, a file of audio delivered 331 of 501 frames, and one of intra pictures 201 of 300. See [input faults](bug-open-input-faults.md) |
+| `eb0204ec`: damage no longer fails a file of MPEG-TS, only a skipped picture does | The former test was wrong only for joined segments | **A loss with exit code 0.** With its middle third zeroed, a file of audio delivered 331 of 501 frames, and one of intra pictures 201 of 300. `63ad6ca4` [fixed that](bug-open-input-faults.md) and restored the test; both files now give 2 |
 | `a2cb64cb`: `million-listeners` allows a join 4,000 ms, for 3,000, since its publisher now restarts | 3,000 ms again. The longer bound applied to every join, and a restart of 1 s leaves room within 3 s | Not decided by it: [the run](million-listeners.md#with-key-distributors) missed both bounds |
 | `e6d3e30c`: half of a test's seeds use a shorter poll interval | Every seed runs with both | Passes |
 | `a2cdca13`: the send interval must settle with 2,000 links, for 3,000, which avoids the range in which the new target rises | Both loads, with the same bounds | Passes |
+| `0764e892`: two tests of a publisher's outage use a relay that withholds, for one that is cut off | Both kinds of relay | Pass |
 
 Kept:
 
@@ -87,3 +88,5 @@ Kept:
 | `4131ab28`: a publisher confirms no question that its application has not taken, for 100 | The former test required confirming questions that a reload lost. All 130 must still arrive |
 | `067ed891` and `1aaf9395`: the tests' pages pad their datagrams, and their thread reports withheld video | The real ones do. No bound changed |
 | `e9fc40c1`: an expected failure searches 200 seeds, for 40 | It found no miss in the first 40 any more |
+| `405b19d8`: a gateway test numbers its 20 clients from 1 | A datagram of one zero byte is now padding |
+| `7949d570`: a trace's CPU time must be above 0, for 50 | The test was new, and checks the summary's parsing. The figure depends on the machine |

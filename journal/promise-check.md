@@ -3,6 +3,9 @@
 This check is model-made: a language model that wrote none of the code worked from the documents and the real commands. It is no outside
 audit. [Earlier checks](review-promises.md) had no key distributors, browsers, enrolled relays or membership service.
 
+It was made twice. The harness of the first check was never committed, so another model wrote [`tests/promises`](../tests/promises/README.md) for
+[the second](#the-second-check), which followed the last fixes. The sections before that one describe the first.
+
 ## What is promised
 
 The list of `308416a` still applies. These are P1 to P5, and what the documents have added since.
@@ -100,7 +103,7 @@ unusual files, and 42 streams of ffmpeg and GStreamer. Six of those were also re
 | 14 | Received text was confirmed, and then dropped because standard error was not read | Fixed: the receiver exits with 3 |
 | 15 | Find 2 again, for `--input - < FILE` | Fixed |
 | 16 | The threat model said that a stopped call drops its waiting datagrams, which holds only for media | Corrected there |
-| 17 | If the publisher and the distributors lose the roster together, viewers never get the last 6 to 18 frames before the pause (5 of 8 runs). They report them as missing, but `publish --input-mode file` exits with 0 | Open, and a [known issue](../docs/known-issues.md) |
+| 17 | If the publisher and the distributors lose the roster together, viewers never get the last 6 to 18 frames before the pause (5 of 8 runs). They report them as missing, but `publish --input-mode file` exits with 0 | Fixed |
 
 ## Not checked
 
@@ -109,3 +112,32 @@ unusual files, and 42 streams of ffmpeg and GStreamer. Six of those were also re
 - P2 beyond about 2,000 frames in each native run, and for calls and links. Frame keys were searched only in the native profile, and shares not at all.
 - Sound in the pages, Firefox as a caller or a studio, guests, Safari and phones.
 - Restored memory snapshots, wrong clocks, ACME and upgrades.
+
+## The second check
+
+[Its README](../tests/promises/README.md) has the method. It adds zones, three renditions, the TCP fallback, Firefox as a caller, sound in the pages, and overlapping faults.
+Every run had 20% loss, and three CPUs of a virtual machine on which builds and simulations of low priority ran too, at a load of 75 to 210 on 32 CPUs unless stated.
+Times are the worst of the run, without the viewer over TCP. Every full run is listed. Three shorter ones served to develop the harness.
+
+| Commit | Profile | Faults | Frames | Last frame after a removal | Join | Wait | P1 to P4 | P5 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `ed885890` | Native | 52 | 533,768 | 1.47 s | 1.52 s | 1.65 s | Held | Held |
+| `ed885890` | Native, overlapping | 112 | 735,040 | 1.60 s | 2.22 s | 2.25 s | Held | Find 2 |
+| `ed885890` | Players | 47 | 204,194 | 1.73 s | 1.89 s | 1.99 s | Held | Held |
+| `ed885890` | Players, overlapping | 102 | 283,088 | 1.53 s | 3.72 s | 3.85 s | Held | Find 3 |
+| `ed885890` | Call pages | 51 | 187,029 | 1.73 s | 2.11 s | 5.44 s | Held | Finds 1, 2 and 4 |
+| `4fef724d` | Native | 56 | 611,102 | 1.71 s | 1.85 s | 2.14 s | Held | Held |
+
+| | Find | State |
+| --- | --- | --- |
+| 1 | After all relays had restarted, a call between pages had its audio after 2.1 to 2.6 s, and its video after 3.5 and 4.8 s | A [known issue](../docs/known-issues.md) |
+| 2 | A viewer that joins while all distributors are paused tries a second relay, and then misses 2 to 5 pictures after its cached ones. It reports them, and the video waits for the next keyframe. That left 7 and 10% of two short viewings undecodable | A known issue |
+| 3 | With overlapping faults, four pages joined in 3.3 to 3.7 s, each while a distributor was down, and a playing page twice waited 3.2 to 3.9 s | Not traced. Overlapping faults are a known issue, but one of the joins met only the death of both distributors |
+| 4 | Firefox's video stopped for 5.4 s without a fault, when the harness started 51 viewers within 5 s on the same CPUs. Its own encoders stalled | The harness now starts them at a fifth of that rate |
+
+**The checker was wrong at first.** A native viewer's empty name of a browser matched the empty outage of every fault, so every fault stopped its clock for P5. All 12 planted defects were found
+nevertheless, because none lay inside a fault. It showed in a slowest join of 0.44 s, in a run that killed both distributors. A 13th defect now covers that, and the table has the records as judged after the fix,
+which raised that join to 1.62 s and revealed find 2. A measurement of the path gave 19.8% loss and 0.6% altered datagrams.
+
+**Not checked** by the second: membership, questions, text, the studio, what a page draws or plays after it has accepted a frame, and the first check's list except for the additions above.
+P2 is only that no sampled key belongs to two runs; no nonce was read. Keys were searched for a sample of 125 to 250 of a broadcast's 1,000 or more, and not for the pages' call.

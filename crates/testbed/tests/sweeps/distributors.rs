@@ -76,6 +76,18 @@ fn viewers_search_for_no_relay_while_the_publisher_is_down() {
     });
 }
 
+#[test]
+fn viewers_leave_a_cut_off_relay_during_an_outage_of_the_publisher_or_of_its_offers() {
+    for events in [
+        "{ at_s = 8, action = 'kill', target = 'publisher:b', duration_s = 4 },
+         { at_s = 10, action = 'partition', target = 'relay:random', peer = 'relay:others', duration_s = 10 }",
+        "{ at_s = 6, action = 'partition', target = 'publisher:b', peer = 'distributor:all', duration_s = 16 },
+         { at_s = 13, action = 'partition', target = 'relay:random', peer = 'relay:others', duration_s = 8 }",
+    ] {
+        assert_broadcast_passes("distributor_count = 2", "viewer_count = 30", &format!("event = [{events}]"));
+    }
+}
+
 /// The relay still passes on the key streams' statements, so only their end starts the search.
 #[test]
 fn viewers_leave_a_relay_that_withholds_the_publishers_return() {
