@@ -91,3 +91,15 @@ The announcements are spread over 6.5 s and repeated twice, because a page needs
 My first test passed without the change: from a round trip of 200 ms on, a viewer keeps a spare link, which reopens the session.
 
 **The question** for the next run is whether that ends these misses at full size, also in the surge, together with the [changes at a crowded relay](bug-peak-failures.md).
+It had a preview of those, and of the [publisher's signed outage](key-distributors.md), on 33 of 41 new machines.
+
+| Scenario; seed | Generator's lag, p99 / max, ms | Waits over 3 s | Resumption; restart, p99, ms | After the ingest relay's death, the last video |
+| --- | --- | --- | --- | --- |
+| `browser-night`; 9105 | 11 / 1,419 | 11, of which 7 at 65% steal time | 1,267; 896 | 1.7 s, where it was 10.8 s |
+| `browser-night-surge`; 9121 | 9 / 5,315 | 553, of which 525 on a machine with up to 75% | 1,550; 908 | 2.1 s |
+
+The last column is the standby sessions' effect: the slowest 1% spent 3 ms on QUIC, and 288 ms before. The other changes shortened the wait for the last relay's first frame from 495 to 289 ms, and the restart from 707 to 596 ms at p50.
+
+## The release
+
+**The question** is whether the final code keeps P1 to P5 at full size on new seeds, in the surge, with native viewers, and at five times the size. The fifth needs an idle machine of 32 cores.
