@@ -86,6 +86,7 @@ of its time, and its figures are not updated. The [docs](../README.md#documentat
 | [scale](scale.md) | The runs across machines, and each bottleneck |
 | [million-listeners](million-listeners.md) | 200,000 viewers at full rate and a million listeners, and their bottlenecks |
 | [measured-commits](measured-commits.md) | The commit behind each current figure |
+| [capacity-of-0.2.0](capacity-of-0.2.0.md) | Capacities on Zen 5, and against moq-relay |
 | [release-figures](release-figures.md) | The figures of 0.1.0 that were not measured again |
 | [floods](floods.md) | Which floods viewers survive |
 
@@ -100,7 +101,8 @@ of its time, and its figures are not updated. The [docs](../README.md#documentat
 | [browser-carrier](browser-carrier.md) | Sans-I/O sessions, the emulated browser, and handshakes under loss |
 | [quic-sender](quic-sender.md) | A dedicated sender of 1-RTT packets, against quinn-proto |
 | [browser-capacity](browser-capacity.md) | Faster sealing, shedding acknowledgements, and floods of handshakes |
-| [keyframe-lateness](keyframe-lateness.md) | Why a thread fails at 80% utilization, and the final capacities |
+| [keyframe-lateness](keyframe-lateness.md) | Why a thread fails at 80% utilization |
+| [capacity-limits](capacity-limits.md) | The final searches for a thread's capacity, its profile, and what stands in the way of each target |
 | [gateway-speed](gateway-speed.md) | The gateway's cost, and its own event loop for WebTransport |
 | [call-renditions](call-renditions.md) | How a call finds its way back to a higher rendition |
 | [udp-input](udp-input.md) | Bursts of UDP input |

@@ -90,7 +90,7 @@ Three searches of two runs each at `97c897da`, which also has the shared-digest 
 Every failure missed a bound on delay at 72 to 77% utilization, and one at 3,800 also violated P5. [The cause](keyframe-lateness.md) was traced later. 2,800 lossy viewers were not run at this commit, and had failed at every earlier one.
 In another session on the same kind of host, `418123f` passed `capacity-lossy` with 2,400 native viewers in three runs of three, and with 2,800 and 3,200 in one each.
 
-[Twenty real pages](../docs/performance.md#browser-viewers-per-relay-core) beside 2,800 emulated ones resumed within 3 s in 31 of 34 failovers. In a run before standby sessions and that budget, it was 28 of 29,
+Twenty real pages beside 2,800 emulated ones resumed within 3 s in 31 of 34 failovers. In a run before standby sessions and that budget, it was 28 of 29,
 and the emulated ones' p99 was 2.9 to 4.6 s. The slow ones belong to crowds of over 1,200, and were not traced.
 
 ## The roofline

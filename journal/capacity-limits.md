@@ -1,0 +1,86 @@
+# What limits a relay thread
+
+**Problem.** The targets were 2,800 lossy and 4,000 clean browsers on a thread, 2.5 times the native viewers of 0.3.0 (`418123f`), twice its calls, a join for 350 µs, and six times
+the viewers on eight threads. [Performance](../docs/performance.md#browser-viewers-per-relay-core) has the results. This entry has every run, and what stands in the way.
+
+## Where the time goes
+
+Shares of the thread in the steady state, from one `perf` profile each on a busy Zen 4 guest, at 41 to 75% utilization.
+
+| Part | 1,800 lossy browsers | 3,200 native, video withheld at times | 1,500 native at 300 ms | 750 calls |
+| --- | --- | --- | --- | --- |
+| Kernel: sends, loopback delivery, receives | 27% | 36% | 36% | 33% |
+| Kernel: zeroing the pages of a send | 14% | 21% | 16% | 3% |
+| QUIC's encryption | 19% | | | |
+| The link cipher | 7% | 10% | 11% | 9% |
+| The erasure code and public keys | 2% | 3% | 3% | 5% |
+| **Together: the floor of this design** | **69%** | **70%** | **66%** | **50%** |
+| Copies | 6% | 5% | 6% | 5% |
+| The allocator | 2% | 2% | 3% | 6% |
+| State machines, and the rest of the carrier | 24% | 24% | 25% | 39% |
+
+So a viewer costs 1.4 to 1.5 times its floor, and a call twice. By source line, the state machines' time is cache misses, and no line has over 1.2%.
+The kernel alone would allow about 12,000 lossy viewers at 160 µs a viewer-second (computed), and the thread holds 39% of that.
+
+## What stands in the way
+
+| Target | Result | Obstacle |
+| --- | --- | --- |
+| 2.5 times the lossy viewers, about 7,250 | 1.6 to 1.9 times | A search ends at 85% utilization, which leaves 117 µs for a viewer-second, without any join. The floor is 100 to 130 µs, and the ramp adds a tenth of a join, 55 µs |
+| A join for 350 µs | 548, 560 and 743 | Public keys take 210 µs (Zen 4, busy): the handshake and two signatures. The backlog from the last keyframe on has 190 kB, as much as a viewer-second. Those two are 350 µs |
+| Twice the calls | No gain | The floor is half of the thread, so everything else would have to be free. Longer bundles break the bound of 120 ms on the median |
+| Six times on eight threads | 5.2, 6.4 and 5.2 | The failed runs used 5.7 to 6.1 of the 8 cores. The generator needs three times the relay's CPU time at 4.8 Mbit/s, 3.8 times at 1.2 and 4.2 at 0.3, so it works off a keyframe on 24 vCPUs no faster than the relay on 8 |
+
+A trace of 264 joins at an interval of 300 ms shows the rest of a join. In its first 2 s a viewer causes 14 sends and 20 received datagrams beyond the steady 4.9 and 3.2 a second.
+Three sends answer the hello, because its three flows have three datagram lengths. Most others are the backlog, in sends of at most 64 kB. Padding the short datagrams
+would save about two sends, 3% of a join (computed), so it was not built.
+
+A party of a call causes 11 sends and 61 received datagrams a second. Its first 5 s have 35 more sends, and 40 datagrams of the handshake.
+
+## Changes for calls
+
+Each share is from two alternating profiles with 750 calls.
+
+| Change | By itself | Kept |
+| --- | --- | --- |
+| A lower bound of the blocks' expiry, so that a turn need not read them | `expire_blocks` fell from 1.5 and 1.7% of the thread to 0.5 and 0.6%. Simulated histories are identical, so it costs no delay or bytes | Yes |
+| Prefetching the receiver's link when a bundle arrives | Its readers lost 0.9%, and the prefetch and its caller gained 1.0% | No |
+| The parity decoder's block numbers apart from its symbols, whose buffers are reused | Its scan lost 0.3%, and its repair gained 0.3% | No |
+| Bundles of 120 ms only from 90% utilization on, instead of 78% | See below | No |
+
+Searches for calls end at a mean utilization of 72 to 80%, so I expected a later step to give 12% more calls. It gave fewer. Bundles of 120 ms still meet the bound, barely, and the
+spare time that they leave absorbs the setups at the end of the ramp. Without it the thread saturates there and refuses video. Simulated with `relay_slowdown = 20`, on three seeds:
+
+| Calls | From 78%: passed, median in ms | From 90% |
+| --- | --- | --- |
+| 95 | 3; 114 | 3; 104–105 |
+| 100 | 3; 116–118 | 3; 105–106 |
+| 105 | 3; 118–120 | 2; 106–121 |
+| 110 | 3; 118–119 | 2; 113–125 |
+| 115 | 2; 119–121 | 0, with 82 to 91% of the video |
+
+The later step would lower the delay by 10 ms between 85 and 90% of the capacity. Capacity matters more.
+
+## Every run
+
+One Zen 3 guest with 32 vCPUs ran four searches at once, on 7 to 10 CPUs each. 0.3.0, the TLS server and the lossy browsers alternated with the other four loads. During round 1 of the former,
+the guest's vCPUs waited 266 s for the host, and otherwise 3 to 16 s. Failed counts are in parentheses, in the order of the search.
+
+| Load | Round 1 | Round 2 | Round 3 |
+| --- | --- | --- | --- |
+| `capacity-lossy`, 0.3.0 | 2,750 (3,500) (3,100) 2,900 | (2,750) 2,150 2,450 2,600 | 2,750 (3,500) (3,100) 2,900 |
+| `capacity-lossy` | (4,950) 4,000 4,450 4,700 | 4,950 (6,150) (5,500) (5,200) | (4,950) 4,000 4,450 4,700 |
+| The TLS server | (6,950) (5,250) 4,600 (4,900) | (6,950) 5,250 (6,050) 5,650 | (6,950) 5,250 6,050 (6,500) |
+| `capacity` | (6,950) 5,250 (6,050) 5,650 | (6,950) 5,250 6,050 6,500 | (6,950) 5,250 6,050 6,500 |
+| `capacity-calls`, 0.3.0 | (1,100) 900 (1,000) 950 | (1,100) 900 1,000 1,050 | 1,100 (1,350) 1,200 (1,250) |
+| `capacity-calls` | 1,100 (1,350) (1,200) (1,150) | (1,100) 900 1,000 1,050 | (1,100) 900 1,000 1,050 |
+| `capacity-browser` | (2,800) 2,300 (2,550) 2,400 | 2,800 (3,450) (3,100) 2,950 | 2,800 (3,450) (3,100) 2,950 |
+| `capacity-browser-clean` | (4,100) 3,400 3,750 (3,900) | (4,100) 3,400 3,750 3,900 | (4,100) 3,400 3,750 (3,900) |
+| One thread at 4.8 Mbit/s, on another such guest | 1,750 1,900 2,050 (2,200) | 1,750 1,900 (2,050) (2,200) | 1,750 1,900 2,050 2,200 |
+| Eight threads, alone there | (11,400) 10,150 10,750 | 11,400 (12,850) 12,100 | 11,400 (12,850) (12,100) |
+
+Two failures listed P5 among their first two causes: 1,100 calls in round 2, and 2,200 viewers at 4.8 Mbit/s in round 1. Both had also lost frames. In earlier single runs, 2,200 viewers at 4.8 Mbit/s failed and 1,900 passed,
+eight threads passed 10,000, and they failed 40,000 at 1.2 Mbit/s with the generator 593 ms late.
+
+The TLS server has the easier stream: all its keyframes have 36 kB, whereas ours vary up to [twice that](keyframe-lateness.md). It ran with the host's TCP settings.
+A join's cost is the ramp's CPU time above the steady cost, with 3,000 viewers and a build whose send interval is fixed at 300 ms.
