@@ -84,4 +84,8 @@ real timing, but it showed the waits.
 | The source repeats its proposal at once when its path is unbridged | 0 | Lost frames | Not measured |
 | The relay also tells sources without a bridge that its transit has changed | 0 | No loss | 0 |
 
-The repetition leaves the proposal's deadline unchanged, or a hostile relay could hold a call with that message.
+The repetition leaves the proposal's deadline unchanged, or a hostile relay could hold a call with that message. On 1,200 new seeds, 4 transit calls still lost frames; they were not traced.
+
+**A replaced bridge.** With that fix the real calls lost nothing in 224 and 223 restarts, and 3 frames in the 73rd. The source had left its draining transit for the reporter's own relay. The reporter's link
+stayed, so it repeated nothing, and the new bridge overtook the frames on the longer path. The simulator's relays had no delay between them, which hid it. A reporter now plans a move when its route through a transit changes.
+Doing so for any route also repeated 2 s when a source returned from an outage, which cost a narrow call 42% of its next audio.

@@ -19,6 +19,8 @@ use crate::relay_subset::RANKED_LINK_COUNT;
 const SUSPENSION_DURATION: Duration = Duration::from_secs(3);
 /// Relays answer pings well within this time, so a party that hears none of them is cut off or suspended.
 const OUTAGE_TIMEOUT: Duration = Duration::from_millis(700);
+/// A reporter's route through one relay has the source's link and its own.
+const DIRECT_ROUTE_LENGTH: usize = 2;
 
 impl CallNode {
     pub(super) fn process_events(&mut self, now: Now) {
@@ -174,10 +176,16 @@ impl CallNode {
         if !proposal.is_selected && self.paths.duplicates_current(link) {
             return;
         }
+        let is_current = self.paths.get_current().is_some_and(|path| path.link == link);
         let Some(path) = self.paths.get_mut(link) else { return };
         if matches!(self.role, Role::Listener) {
             if proposal.relay.is_some_and(|relay| relay != path.relay) {
                 return self.connection.endpoint.counters_mut().increment("call_proposal_redirected");
+            }
+            // The relay is about to replace a transit's bridge. The link stays, so nothing else repeats the frames on their way.
+            let has_transit = path.route.0.len() > DIRECT_ROUTE_LENGTH;
+            if is_current && has_transit && path.is_bridged && path.route != route {
+                self.sender.plan_move(now.instant);
             }
             request_bridge(path, route.clone(), &mut self.connection);
         }

@@ -270,3 +270,26 @@ fn transit_call_loses_no_frame_when_the_reporter_reaches_the_relay_of_the_source
         assert_eq!(find_relay_index(&network, LISTENER), source_relay, "rtt_ms {rtt_ms}");
     }
 }
+
+/// The reporter keeps its link, and its relay replaces the transit's bridge. The frames on the longer path are overtaken.
+#[test]
+fn transit_call_loses_no_frame_when_the_source_moves_to_the_relay_of_the_reporter() {
+    for seed in 0..4 {
+        let mut network = create_transit_call(seed, 80.0);
+        let [reporter_relay, source_relay] = [LISTENER, CALLER].map(|it| find_relay_index(&network, it));
+        let addresses = [reporter_relay, source_relay].map(|index| network.relays[index].address);
+        let slow_link = LinkProfile { rtt_ms: 120.0, ..LinkProfile::default() };
+        for direction in Direction::BOTH {
+            network.relays[source_relay].node.set_peer(addresses[0], direction, slow_link);
+        }
+        network.parties[CALLER].blocked_sources.clone_from(&network.ranking);
+        network.parties[CALLER].blocked_sources.retain(|address| !addresses.contains(address));
+        send_frames(&mut network, 1000);
+        assert_eq!(find_relay_index(&network, CALLER), source_relay, "seed {seed}");
+        network.relays[source_relay].node.node_mut().start_drain(network.now);
+        send_frames(&mut network, 300);
+        network.run_for(2000);
+        assert_eq!(find_relay_index(&network, CALLER), reporter_relay, "seed {seed}");
+        assert_eq!(count_frames(&network), [1400, 1400], "seed {seed}");
+    }
+}
