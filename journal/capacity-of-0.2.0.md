@@ -79,3 +79,28 @@ more in a deep overload: four relays on one CPU were then late for about 10 s be
 
 Earlier, `ae347d2` passed 5,500 lossy viewers in three of three runs on a large machine, beside 3,000 for 0.1.0. It was not run on these hosts,
 so a gain or loss in capacity since then is not established.
+
+## Other scenarios in 0.2.0 and 0.3.0
+
+Simulated with `sim --seed 41000 --seeds 20`, which passes if the promises hold on all seeds and each other bound on 18. Each also ran once with
+`bench` on a small machine.
+
+| Scenario | `sim` | `bench` |
+| --- | --- | --- |
+| `thin-uplink`, `busy-uplink`, `flash-uplink`, `restart-uplink`, `real-networks`, `fixed-keyframes`, `half-outage`, `harsh-links`, `reordering`, `bursty-loss`, `layers` | Passed | Passed |
+| `bandwidth-dip` | Passed | 5.9% frozen, against 5 |
+| `tight-links` | Delivery bound on 16 seeds | Passed |
+| `audio-fallback` (seeds from 77000) | Passed | Passed |
+| `far-links` (seeds from 77000) | P5 on 11 seeds: waits of 3.0 to 3.3 s, and one of 5.2 s | P5 violated |
+| `call-links`, `zone-links` (seeds from 77000) | Passed | |
+| [`narrow-failover`](../crates/testbed/tests/known-issues/narrow-failover.toml) (seeds from 77000) | P5 on no seed: 52 of 3,186 resumptions and 3 of 9,605 joins took 3 to 4.7 s | |
+| `degraded-relay` | P5 held; false failovers within their bound on 15 seeds | Passed |
+| `key-faults` | Passed on 16 other seeds | Passed |
+| `mass-removal` | Passed on three seeds | Passed on a large machine; a small one cannot generate its load |
+| `relay-faults` | | 5 of 10 runs passed; the others had resumptions of 3.0 to 3.4 s. On a large machine, 0.3.0 kept P1 to P5 in [10 of 10](bug-peak-failures.md) |
+
+Of 1,877 simulated schedules of random links and overlapping faults (`sim --random`, seeds from 140000000), 193 violated P5, and none P1 to P4
+([causes](random-schedules.md)).
+
+With the real commands in three sites, one site in turn lost 50%, was limited to 4 Mbit/s a node, and was cut off. In three runs, 11 to 21 of 126 pairs of a
+client and a fault were not back to whole audio and video within 4 s, most under the limit. One viewer had no frame for 3.5 s.

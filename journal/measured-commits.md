@@ -10,5 +10,6 @@
 | `evening`, and `mass-removal` on a large machine | `ec46b1f` |
 | 200,000 viewers | About `112b137` |
 | A million listeners | About `ce7fb99` |
+| Other scenarios; their fifth of the night | `6d02affd`; `6f7ad30b` |
 | A full network | About `e9788da` |
 | `key-faults` in `sim` | About `38617c6` |

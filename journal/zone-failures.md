@@ -69,3 +69,40 @@ A link now counts as deficient only once it has met a limit, and the probe start
 | Before | 3 | 36 |
 | Only a limited link is deficient | 3 | 12 |
 | Also the old link's rate | 5 | 5 |
+
+## The random schedules
+
+| Build; fresh seeds | Miss P5 | Without a frame | Only without a picture | Only undecoded frames | By 5 s or more |
+| --- | --- | --- | --- | --- | --- |
+| Control; 800 | 70, or 8.8% | 40 | 17 | 13 | 13 |
+| With the changes above; 3,000 | 235, or 7.8% | 135 | 63 | 37 | 49 |
+
+That difference is within the noise. One more of the 3,000 (970000543) keeps P5 but fails to recover, with the control too: 10 s after its last fault, viewers behind queues of 20 ms with runs of 20% loss get 71% of the frames. It is not traced.
+
+From each of 68 failing control schedules, faults were removed one by one while it still failed, and about 30 were then traced. No cause has more than a sixth.
+
+| Cause | Seeds (last digits) | What stands in the way |
+| --- | --- | --- |
+| A relay drops or alters signals, and a join or readmission meets it | 400049, 400273, 400311 | The viewer waits 1.0 s and a round trip for its admission, or three times that in a crowd. A second handshake and admission take about 1 s on these links, and the first keyframe is then too old |
+| A relay withholds or replays bundles, so pictures follow a gap | 400308, 400356 | Up to 60 pictures precede the next keyframe, and a viewer may leave 50 undecoded |
+| A trial's video starts between keyframes | 400145 | The same count. Without that video, a comparison would have to wait 2 s for a keyframe |
+| A paused viewer | 400095 | It must refuse what waited in its socket, because it may be a restored snapshot. That is 72 frames after 1.3 s |
+| 200 kbit/s of video on 350 with 15 to 20% loss | 000090, 000168, 400230 | The video needs over 40 of the link's 44 kB/s. A large keyframe would delay the audio by over 0.5 s, so stills are 4 to 8 s apart |
+| The publisher's link loses its video and probes | 000081, 000230, 000008 | In part the fault above. At 20 Mbit/s, the relays' idle links then start too slowly |
+| A restarted publisher or roster behind 600 ms and 20% loss | 400315, 400393 | The publisher alone needs 3.0 to 3.6 s to go live |
+| A replayed `Unsubscribe` leaves a child without its feed for good | 400107 | No relay repeats a subscription. Only a relay that is hostile to its own viewers causes it |
+
+**A failed attempt.** Many traces end in a wait for a keyframe. Granting an early one every 2.5 s instead of every 10 s changed the histories of 27 of 67 failing schedules, and repaired none.
+The publisher's changes repaired 2 of them.
+
+## Real processes
+
+Of [the fifth of the night](../docs/performance.md#other-scenarios), two runs show faults that the simulator's small zones had hidden or understated.
+
+- **With half of the threads' time taken, 13,300 viewers collapse the relays** instead of leaving a stable part with audio. It is not traced. A competing process makes the thread wait in slices of milliseconds, which `relay_slowdown` does not model.
+- **After a zone's outage of 5 s, 7% of all video was still frozen 40 s later.**
+
+## The size of the code
+
+Counted as [before](relay-selector-rewrite.md), the selector has 2,617 lines and 28 constants, the roles' failover 2,207 and 34, and overload 1,533 and 52. The total is 6,357 and 114, against a target of 3,300 and 69.
+No mechanism was deleted: the random schedules cannot show that one is useless, since a difference of a tenth needs several thousand of them for each.
