@@ -79,7 +79,7 @@ A link now counts as deficient only once it has met a limit, and the probe start
 
 That difference is within the noise. One more of the 3,000 (970000543) keeps P5 but fails to recover, with the control too: 10 s after its last fault, viewers behind queues of 20 ms with runs of 20% loss get 71% of the frames. It is not traced.
 
-From each of 68 failing control schedules, faults were removed one by one while it still failed, and about 30 were then traced. No cause has more than a sixth.
+From each of the 70 failing control schedules, faults were removed one by one while it still failed, and about 30 were then traced. No cause has more than a sixth.
 
 | Cause | Seeds (last digits) | What stands in the way |
 | --- | --- | --- |
@@ -97,9 +97,9 @@ The publisher's changes repaired 2 of them.
 
 ## Real processes
 
-Of [the fifth of the night](../docs/performance.md#other-scenarios), two runs show faults that the simulator's small zones had hidden or understated.
+Of [the fifth of the night](../docs/performance.md#other-scenarios), two runs show faults that were not known.
 
-- **With half of the threads' time taken, 13,300 viewers collapse the relays** instead of leaving a stable part with audio. It is not traced. A competing process makes the thread wait in slices of milliseconds, which `relay_slowdown` does not model.
+- **With half of the threads' time taken, 13,300 viewers collapse the relays** instead of leaving a stable part with audio. It is not traced.
 - **After a zone's outage of 5 s, 7% of all video was still frozen 40 s later.**
 
 ## The size of the code
