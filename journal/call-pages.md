@@ -38,9 +38,26 @@ The further sessions only send. The relay challenges each of their datagrams as 
 That seemed to need no change of the relay, but the page [counted each challenge as lost](studio.md#the-uplink-at-15-loss), which affects all rows here. The link still yields on a full path: behind 600 kbit/s, the video took
 259 kbit/s, with no late audio and no freeze.
 
-RTP as a carrier was not built or measured here. A probe without the link protocol delivered 1,500 kbit/s through it from both browsers, against 1,500 and 610
-through four sessions. It needs ICE and DTLS in the relay, and was not built: several sessions [meet the bounds](../docs/browser.md) in both browsers, once Firefox's encoder
-is [worked around](studio.md#firefox). On a starved CPU they do not: Firefox was then 11 to 100% frozen.
+Several sessions [meet the bounds](../docs/browser.md) in both browsers, once Firefox's encoder is [worked around](studio.md#firefox). On a starved CPU they do not: Firefox was then 11 to 100% frozen.
+
+## RTP as a carrier
+
+`experiments/rtp-carrier.patch` sends the source's datagrams as the payloads of six silent audio senders, to a bridge beside the relays. The link protocol is unchanged.
+The path's loss applies behind the bridge, so the browser sees none of it; a bare probe had shown that it does not throttle audio. Three alternating runs of 30 s, on four idle cores with release builds:
+
+| Source and path | Carrier | Video, kbit/s | Capture to playout: median; p95, ms | Late audio; frozen |
+| --- | --- | --- | --- | --- |
+| Chromium, 15% loss | 8 sessions | 985, 942, 1,378 | 275 to 308; 293 to 341 | None |
+| | RTP | 1,476, 1,499, 1,499 | 136 to 180; 193 to 203 | None |
+| Firefox, 15% loss | 24 sessions | 642, 642, 642 | 156 to 207; 240 to 273 | None |
+| | RTP | 644, 641, 640 | 173 to 187; 189 to 236 | None |
+| Chromium, an uplink of 600 kbit/s | 8 sessions | 268, 257, 245 | 256 to 274; 267 to 336 | 0.6% and 0.7% in one run |
+| | RTP | 291, 240, 297 | 159 to 196; 174 to 207 | None |
+
+RTP is better in Chromium, by about 100 ms and a third of the video. Firefox's rate is its encoder's limit. **The sessions stay**, because they meet every bound. RTP needs ICE, DTLS and SRTP in every relay,
+a second handshake before the first picture, which these runs made before the call, and a use of the browser that it may come to forbid. It is the next step if the delay under loss must fall.
+
+With `max-bundle`, Firefox delivered almost nothing through the bridge, probably because it offers five of the six senders as `bundle-only`. `max-compat` works.
 
 ## Keyframes
 
@@ -66,7 +83,8 @@ A file of 17 kB took 55 s in a loaded browser. The pacer halved its rate at ever
 | Allow twice the jitter | 1,176 to 1,386 | 680 to 700 | 833 to 1,166 |
 | **The same, growing by 3% within the allowance** | 560 to 1,050 | 140 to 180 | 8 to 12 |
 
-[A later pacer](reliable-call-data.md#the-pacer) replaced these rules.
+[A later pacer](reliable-call-data.md#the-pacer) replaced these rules. Between two pages on loopback, on a busy machine, the old one gave a file 7.5 Mbit/s, with 1.2% of the audio late and 311 ms
+to playout. The new one gave 5.0 Mbit/s, 0% and 177 ms, in one run each. From the command, which sends no audio, 1 GB took 187 s: the chat's window of 512 KiB allows about 40 Mbit/s.
 
 ## Firefox
 

@@ -166,6 +166,11 @@ Not kept:
 - Reports every 120 ms throughout new video made `Bitrate` meet a shaper's rate later, at 505 of 500 kbit/s after 8 s.
 - The first stop for lack of reports also fired during that wait for a keyframe's report, and on a link that an earlier feed had used. 13 of 200 calls then lost frames in 20 drains. Two do now, at a transit.
 
+## The scenario
+
+`narrow-calls` (30 calls on 64 and 112 kbit/s, with a relay's death) passed on 20 fresh seeds before the last two sections' changes, and on 20 others after them. The worst
+setups took 2,644 and 2,962 ms of the permitted 3,000, so that bound has little margin.
+
 ## Open
 
 - Relays forward in order, so a packet that one hop repairs delays those behind it on both. Forwarding out of order is not built.

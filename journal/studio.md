@@ -81,4 +81,4 @@ timestamps without gaps, and four bitrates. Its first keyframe also stalled the 
 | 10,000 emulated viewers after a reload | The first picture 1.20 to 1.22 s after the click, and the last at 1.35 to 1.39 s |
 
 The bad call ended with an estimate of 108 kbit/s. Why it fell was not traced. The emulated viewers have no loss or delay, and the spread among them is under 0.2 s.
-The 1.2 s before the first are the page's: the key derivation, the handshakes and the registration.
+The 1.2 s before the first are the page's: the key derivation, the handshakes and the registration. With the held key, six later runs had the first picture after 0.87 to 0.97 s, and the last after 1.01 to 1.11 s.
