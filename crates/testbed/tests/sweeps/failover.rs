@@ -282,3 +282,13 @@ fn publisher_stays_at_the_relay_that_it_probes() {
     let failover_counts = Vec::from_iter((1..=12).map(count_failovers));
     assert!(failover_counts.iter().filter(|count| **count > 1).count() <= 2, "{failover_counts:?}");
 }
+
+#[test]
+fn nearby_publisher_leaves_a_narrow_relay_only_once() {
+    let text =
+        include_str!("../known-issues/narrow-ingest-relay.toml").replace("viewer_count = 30", "viewer_count = 3");
+    for seed in 1..=12 {
+        let report = simulate_judged(&Scenario { seed, ..Scenario::parse(&text).unwrap() }, &FaultConfig::default());
+        assert!(report.counters["publisher"].get("failover_missing_layer").is_none_or(|count| *count <= 1), "{report}");
+    }
+}
