@@ -78,6 +78,7 @@ A model that wrote none of the changes read each changed line of an existing tes
 | `e6d3e30c`: half of a test's seeds use a shorter poll interval | Every seed runs with both | Passes |
 | `a2cdca13`: the send interval must settle with 2,000 links, for 3,000, which avoids the range in which the new target rises | Both loads, with the same bounds | Passes |
 | `0764e892`: two tests of a publisher's outage use a relay that withholds, for one that is cut off | Both kinds of relay | Pass |
+| `6f7ad30b`: a test of the publisher's probe moves to a distant link, where 2 of 12 seeds may fail over twice | The former link and its bound on every seed, beside it | Passes |
 
 Kept:
 
