@@ -48,3 +48,15 @@ One run on an empty build directory then took 869 s:
 | The player's tests | 466 | 193 |
 | Planted defects | 466 | 289 |
 | The simulator's other tests | 466 | 367 |
+
+At `7c21b437`, with warm dependencies on an idle machine, it took 873 s:
+
+| Step | Start, s | Seconds |
+| --- | --- | --- |
+| The tests' build | 1 | 90 |
+| Tests in real time | 94 | 254 |
+| `narrow_uplink` | 94 | 467 |
+| Reproductions | 115 | 115 |
+| The player's tests | 348 | 197 |
+| Planted defects | 348 | 179 |
+| The simulator's other tests | 348 | 525 |
