@@ -102,7 +102,7 @@ does not retry a failed one, but have not traced it. Native listeners on that li
 
 ### The release
 
-The last question is whether the release passes, on new seeds. The clusters are the same, and two runs share one where that saves time.
+The results of the next runs were lost. They were [repeated with a trace](where-the-time-goes.md), which also has those of the release.
 
 ## Bottlenecks
 

@@ -6,7 +6,8 @@
 | --- | --- |
 | Browser and native viewers per relay core, and delay against load | `622bc0f4` with the change of `4266c4a5` |
 | Eight threads; commands | `6f22150e` with that change; `4266c4a5` |
-| The 40,000-viewer nights, `sim`, `bench` and the three sites | `6be55d9` |
+| The busy night | `f5b71e00` |
+| The 40,000-viewer nights of earlier releases, `sim`, `bench` and the three sites | `6be55d9` |
 | `evening`, and `mass-removal` on a large machine | `ec46b1f` |
 | 200,000 viewers | About `112b137` |
 | A million listeners | About `ce7fb99` |

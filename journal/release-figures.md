@@ -62,3 +62,42 @@ Wall time, as the range of three runs, on loopback with 60 relays and five roste
 | `subscriber list` | 0.005 s | 0.10–0.11 s | 1.0–1.1 s |
 
 `dev`, `status`, `manifest push`, `invite create`, `call dial` and `watch` (to its first frame) each take under 0.2 s.
+
+## The busy night of 0.3.0
+
+Some of these figures are from 0.2.0.
+
+40,000 lossy viewers with 200 joins and 200 departures a second, 3,000 calls and 60 relays, on 20 small machines and one for the
+publisher. Each machine is a zone, with about 500 Mbit/s to all others. Three runs of each scenario, on new seeds.
+
+```console
+blindrelay bench scenarios/busy-night.toml --shard I/21 --hosts ... --publisher-host --start-at ... --record I.record
+```
+
+| | `busy-night` | `busy-night-faults` |
+| --- | --- | --- |
+| P1 to P4 | Held | Held |
+| P5 | Held | **Violated:** 1, 184 and 465 resumptions took over 3 s, the slowest 10.9 s. One run had joins of up to 18.7 s |
+| Other bounds | Held, except join p99 in two runs | Missed on resumption, restart and false failovers |
+| Steady frames delivered | 100.000% | 99.597–99.999% |
+| Delay | 113–115 / 303–305 ms | |
+| Join p99; its bound is 500 ms | 498–520 ms | |
+| Longest lockout | 975 ms | 1,510 ms |
+| Call audio delay | 80 / 147–157 ms | |
+| Relay cores, calls included | 26.1–26.7 | |
+| Resumption p99, of viewers / calls | | 2,119–3,021 / 844–856 ms |
+| All viewers back after a publisher restart | | 3.6–9.2 s |
+
+**0.1.0 passed `busy-night-faults`** in this layout, by a verdict that was less strict. The slowest resumptions follow the death of ten relays. A zone that
+loses two of its three leaves 1,300 resumptions to one thread, and those who go to another zone fill the links between machines.
+
+| Variant | Result |
+| --- | --- |
+| `busy-night-layers`, one run | P1 to P4 held. P5 violated: 24 periods without a frame, of up to 6.2 s |
+| `busy-night-real-networks`, one run | P1 to P4 held. P5 violated: 2,297 resumptions of up to 23 s |
+| `busy-night-dense`, 12 threads on 12 machines | Not run with this release, and 0.2.0 collapsed. [Smaller overloaded clusters](bug-overload-collapse.md) serve the viewers that fit, and refuse the others |
+| `five-nights-full-rate`, 200,000 viewers on 81 machines, one run | Passed on 87 relay cores: 100% delivered, 129 / 318 ms, slowest join 1.1 s |
+| `million-listeners`, 81 machines, one run | **Collapsed at 452,000 listeners** ([probable cause](million-listeners.md)) |
+
+The load generator needs about 60 cores for the busy night, so a large machine runs only the fifth of it that is `evening.toml`, which passes. Relays and clients on
+separate machines, four relay threads and the one-hour soak were measured only [for 0.1.0](#the-figures-of-010).

@@ -90,7 +90,7 @@ So about 600 of 815 viewers began their failover with TLS, at a thread that was 
 The announcements are spread over 6.5 s and repeated twice, because a page needs up to 10 s to notice that its old session is dead. A zone of over three relays has none: a rolling restart would cost each viewer a handshake for each relay, and its failovers spread anyway.
 My first test passed without the change: from a round trip of 200 ms on, a viewer keeps a spare link, which reopens the session.
 
-**The question** for the next run is whether that ends these misses at full size, also in the surge, together with the [changes at a crowded relay](bug-peak-failures.md).
+**The question** for the next run is whether that ends these misses at full size, also in the surge, together with the [changes at a crowded relay](zone-failures.md).
 It had a preview of those, and of the [publisher's signed outage](key-distributors.md), on 33 of 41 new machines.
 
 | Scenario; seed | Generator's lag, p99 / max, ms | Waits over 3 s | Resumption; restart, p99, ms | After the ingest relay's death, the last video |
@@ -103,3 +103,43 @@ The last column is the standby sessions' effect: the slowest 1% spent 3 ms on QU
 ## The release
 
 **The question** is whether the final code keeps P1 to P5 at full size on new seeds, in the surge, with native viewers, and at five times the size. The fifth needs an idle machine of 32 cores.
+
+All runs are of `f5b71e00`, pinned, on unused seeds from 9,200 on that leave each zone a relay (9108 for five nights). [Performance](../docs/performance.md#the-busy-night) has their figures. After the first two I excluded the five machines whose generators had lagged,
+and after the next two one more. The probe had ranked two of those five among the best third.
+
+| Run; seed | Waits over 3 s | Where |
+| --- | --- | --- |
+| `browser-night`; 9200 | 6,859 | 5,241 on one starved machine. 1,539 at five zones' last relays, four of them on machines with a mean steal time of 3 to 5% |
+| `browser-night`; 9201 | 7,836 | 4,715 on the same machine, and 1,081 on two others with a mean of 29 and 45%. The rest followed the distributor's death, in nearly every zone |
+| `browser-night`; 9203 | 46 | Only video: 37 on a machine with 45% at that moment, and 9 at two last relays |
+| `browser-night-surge`; 9211 | 7,729 | 6,386 on one starved machine, and 1,296 at five zones' last relays |
+| `busy-night-faults`; 9204, 9205 | 8,810 and 6,057 viewers | The embedded distributor's queue after the restart: 1.6 s on average. A publisher with 8 vCPUs in the second run was hardly faster than one with 4 |
+| `five-nights-faults`; 9108 | 36,136 | Not split. The generators of 10 of 80 machines lagged by over 2 s. All 200,000 played at the end of the ramp, and the distributors took 2 cores |
+
+### The second table
+
+This is the run with seed 9203, **the best of the three,** because the tails of the others show only their starved machine. The generator took 105 cores. The first two terms of the means are those of the first table.
+The CPU's shares add up to over 100%, because the kernel counts a halted vCPU's steal time as idle too. "Network" is the tunnel and the guest's other processes. The zones' disks took nothing.
+
+| Phase | Limit, s | Half; 90%; last machine, s | Single ones: p50; p99, ms | Fastest 90%, mean ms: round trips and timers + loss + queues | They waited for | CPU, %: relays' user; kernel; generator's user; kernel; network; steal; idle | The last machines |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Ramp, joins | 40.24 | 40.72; 40.89; 41.01 | 536; 1,108 | 404 + 42 + 51 | Admission 278, QUIC 129, link 70, header 17 | 7; 4; 23; 6; 7; 8; 65 | Loss: a QUIC handshake at 20% |
+| Ramp, call parties | 40.33 | 40.51; 40.85; 41.13 | 628; 1,351 | 537 + 38 + 27 | The other party 350, its media 130, QUIC 82, link 39 | The same | Waiting for the other party |
+| Ten relays die | 0.36 | 1.58; 1.93; 2.52 | 891; 2,112 | 517 + 32 + 306 | The first frame 384, detection 364, link 98 | 7; 4; 31; 15; 12; 4; 48 | More work: 768 viewers for a thread at 0.9 cores |
+| Their video | 0.36 | 1.80; 3.42; 3.46 | 1,081; 2,710 | 517 + 32 + 484 | The same, and a keyframe 162 (1,210 in the slowest 1%) | 6; 3; 30; 12; 12; 5; 54 | The same |
+| 4,000 removals at once | 0.04 | 0.42; 0.50; 0.58 | 364; 480 | At p50: 91 + 6 + 267 | The roster, whose machines had 28% of their CPUs in use, and 2% waiting for disks | 9; 6; 36; 8; 9; 8; 47 | No tail |
+| Surge | 4.24 | 4.78; 4.94; 4.99 | 550; 1,136 | 414 + 31 + 71 | Admission 289, QUIC 133, link 72, header 17 | 10; 6; 35; 9; 9; 7; 46 | Loss: a QUIC handshake |
+| The ingest relay dies | 0.17 | 0.87; 1.15; 2.64 | 601; 1,408 | 445 + 141 + 27 | The tree's timeouts 609 | 8; 6; 31; 11; 9; 9; 42 | 45% steal time; then that relay's zone |
+| The publisher restarts | 0.19 | 0.84; 0.88; 1.17 | 579; 740 | 510 + 22 + 47 | Its header 367, admission 209 | 8; 5; 30; 7; 9; 6; 55 | 24% steal time |
+
+A zone's last relay took 470 to 560 µs for a viewer-second, as before.
+
+### What stands in the way
+
+At p50, joins take 2.2 times their limit, call setups 1.9, failovers 2.5, the restart 3.0, the ingest relay's death 3.5, and single removals 2.6 (9 in the burst).
+
+- **One thread for a whole zone.** After a failover it has a quarter of its time to spare, and the burst needs about 2 s. Single viewers then leave it for a stall, and wait for a keyframe elsewhere. A third relay in each zone or a second thread should
+  remove that, and so should a relay nearer to its roofline, from which it is a factor of three away here, calls included. Neither was run: the scenario fixes 60 threads.
+- **The hosts.** Clients and relays share guests whose steal time changes within minutes, so a probe cannot avoid it. A verdict on every wait needs dedicated machines.
+- **Round trips and timers.** A join's admission takes two round trips, the first only for the key stream's header, which the greeting could carry. The tree waits 320 ms for a dead source, and a restarted publisher's header needs 363 ms without any load. I changed none of them, since they miss no bound.
+- **Not traced:** with seed 9201, about 3% of each zone's viewers got their next key 5.9 s after a distributor's death, and their first new session after 5.4 s. I suspect that their second distributor's key stream crossed the starved zone.
