@@ -12,5 +12,5 @@
 | 200,000 viewers | About `112b137` |
 | A million listeners | About `ce7fb99` |
 | Other scenarios; their fifth of the night | `6d02affd`; `6f7ad30b` |
-| A full network | About `e9788da` |
+| A full network | `a495407b` with the return of viewers without video |
 | `key-faults` in `sim` | About `38617c6` |

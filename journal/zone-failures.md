@@ -100,7 +100,9 @@ The publisher's changes repaired 2 of them.
 Of [the fifth of the night](../docs/performance.md#other-scenarios), two runs show faults that were not known.
 
 - **With half of the threads' time taken, 13,300 viewers collapse the relays** instead of leaving a stable part with audio. It is not traced.
-- **After a zone's outage of 5 s, 7% of all video was still frozen 40 s later.**
+- **After a zone's outage of 5 s, 7% of all video was still frozen 40 s later.** A viewer without video subscribes at home without video too, so that feed probes first.
+  The trial counted as deficient after 0.3 s and was closed, again and again. Such a viewer now moves home as soon as the trial has caught up. In `dead-zone.toml`, the video that is frozen 8 s after the relays'
+  return fell from 5.3 and 12.9% to 0.9 and 4.7% on two seeds. The last viewer still needs 13 and 21 s, which is not traced. The real run was not repeated.
 
 ## The size of the code
 

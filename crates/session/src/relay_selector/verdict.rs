@@ -160,6 +160,15 @@ impl RelaySelector {
         if self.is_remote(link.rank) && other.rank == 0 && monitor.failure.is_some() && other_monitor.is_stalled() {
             return Some(FailoverReason::Stall);
         }
+        // A viewer that gets no video from another zone has nothing to lose, and its own zone's feed starts without video too.
+        if self.is_remote(link.rank)
+            && other.rank == 0
+            && has_caught_up
+            && matches!(monitor.degradation, Some((FailoverReason::MissingLayer, _)))
+            && !self.candidates.get_history(&other.candidate.contact).is_suspect(now)
+        {
+            return Some(FailoverReason::Preference);
+        }
         // A relay that has failed before may have done so by heavy loss.
         let is_reliable = || {
             let history = self.candidates.get_history(&other.candidate.contact);

@@ -1,4 +1,4 @@
-//! A zone of browsers that loses most or all of its relays.
+//! A zone that loses most or all of its relays.
 
 use blindrelay_testbed::report::Report;
 use blindrelay_testbed::scenario::Scenario;
@@ -50,5 +50,14 @@ fn video_resumes_within_3_s_at_the_last_relay_of_a_zone() {
         let report =
             simulate(&Scenario { seed, ..Scenario::parse(LAST_RELAY).unwrap() }, &FaultConfig::default()).report;
         assert!(report.viewers.total.video_resume_ms.max <= Some(3000), "video resumes late:\n{report}");
+    }
+}
+
+/// The relays return at 12 s. Until then the zone's link carries no video, so each viewer's trial at home starts without it.
+#[test]
+fn viewers_without_video_return_to_their_restarted_zone() {
+    let text = include_str!("../known-issues/dead-zone.toml").replace("duration_s = 18", "duration_s = 24");
+    for report in simulate_seeds(&text, 2) {
+        assert!(report.viewers.timeline[20].delivery.frozen_percent <= Some(1.0), "{report}");
     }
 }
