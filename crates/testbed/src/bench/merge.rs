@@ -79,7 +79,7 @@ pub fn merge_records(arguments: &MergeArgs) -> anyhow::Result<Report> {
         );
         ensure!(shard_indices.insert(shard.shard_index), "{path:?} repeats shard {}", shard.shard_index);
         if let Some(writer) = &mut trace_writer {
-            write_shard_trace(writer, &shard.run.workload.parse_scenario()?, &shard)
+            write_shard_trace(writer, &shard.run.workload.parse_scenario()?, shard.shard_index, &shard.record)
                 .and_then(|()| writer.flush())
                 .context("cannot write the file of --trace")?;
         }

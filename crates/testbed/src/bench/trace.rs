@@ -4,7 +4,6 @@ use std::io::{self, Write};
 
 use serde::Serialize;
 
-use super::merge::ShardRecord;
 use crate::member::Member;
 use crate::record::{Interruption, Record, Resumption, RunTime, Schedule};
 use crate::report::is_cut_off;
@@ -23,9 +22,14 @@ fn is_affected(record: &Record, resumption: &Resumption) -> bool {
     matches!(resumption.interruption, Interruption::PublisherRestart { .. }) || is_cut_off(record, resumption)
 }
 
-/// Appends the line of `shard`, which holds no keys, to `writer`.
-pub fn write_shard_trace(writer: &mut impl Write, scenario: &Scenario, shard: &ShardRecord) -> io::Result<()> {
-    let (record, schedule) = (&shard.record, Schedule::new(scenario));
+/// Appends the line of one shard's `record`, which holds no keys, to `writer`.
+pub fn write_shard_trace(
+    writer: &mut impl Write,
+    scenario: &Scenario,
+    shard_index: u32,
+    record: &Record,
+) -> io::Result<()> {
+    let schedule = Schedule::new(scenario);
     let events = scenario.events.iter().map(|event| Event {
         description: event.to_string(),
         action: match event.action {
@@ -43,7 +47,7 @@ pub fn write_shard_trace(writer: &mut impl Write, scenario: &Scenario, shard: &S
     let clients: Vec<(Member, _)> = record.client_traces.iter().map(|it| (it.member, &it.milestones)).collect();
     let loads = record.relay_samples.iter().map(|it| (it.index, it.worker, it.time, it.viewer_count));
     let trace = serde_json::json!({
-        "shard_index": shard.shard_index,
+        "shard_index": shard_index,
         "ramp_end": schedule.ramp_end,
         "end": schedule.end,
         "links": Vec::from_iter(scenario.links.keys()),
