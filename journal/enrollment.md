@@ -61,7 +61,7 @@ The wrong guess was that the moves lost the frames. With the longer drain, on a 
 | Roster, listed relays and publisher on one CPU, the others on two | 5.6 to 7.5 s | 0 in six runs |
 
 At `ed885890`, on five CPUs of a machine with a load average of about 240, nine runs of nine lost no frame. Six had audio only, and every relay had served a viewer
-after 4.2 to 5.3 s. Three also had 1.2 Mbit/s of video, and took 4.8 to 5.8 s.
+after 4.2 to 5.3 s. Three also had 1.2 Mbit/s of video, and took 4.8 to 5.8 s. At `a495407b`, three runs with audio took 4.4 to 4.8 s, and lost none either.
 
 CI's script still does not judge lost frames. It lost none in six runs, but any stall of its host of over a second loses some. The SDK's tests judge them on virtual time.
 

@@ -89,3 +89,12 @@ The repetition leaves the proposal's deadline unchanged, or a hostile relay coul
 **A replaced bridge.** With that fix the real calls lost nothing in 224 and 223 restarts, and 3 frames in the 73rd. The source had left its draining transit for the reporter's own relay. The reporter's link
 stayed, so it repeated nothing, and the new bridge overtook the frames on the longer path. The simulator's relays had no delay between them, which hid it. A reporter now plans a move when its route through a transit changes.
 Doing so for any route also repeated 2 s when a source returned from an outage, which cost a narrow call 42% of its next audio.
+
+**What remains.** At `a495407b`, none of 3,844 moves repeated over 400 ms, but the losses are no rarer: nothing in 203 restarts, 32 frames in the 107th and 7 in the 135th. Neither is fixed.
+
+| Loss | What the logs show | To try |
+| --- | --- | --- |
+| 32 single frames | The new relay left out the video towards the source for about a second after the move | Find what lowers the layer of a link that was an idle standby, as the replay's burst may |
+| 7 frames | The call moved twice in 100 ms: to a transit through the draining relay, and then to a direct bridge | Give the simulator's relays a delay between them, and check whether a live bundle overtakes the second replay |
+
+Three more runs shared their five CPUs with twelve other scripts, and lost 32, 54 and 82 frames in the same seconds, within five restarts. Handshakes on the path of 80 ms then took up to 600 ms, and links left out their video.

@@ -24,7 +24,7 @@ The harness declares the other party's idle pipe as live. Under `--input-command
 The longer checks of the same set ran once each. The upgrade from 0.2.0 passed 52 of 52 checks after SIGTERM and after SIGKILL. The search of the relays' memory, with declared input, found
 no secret. In 89 sessions with one fault each, the reports covered every lost frame. The soak was not repeated.
 
-**One script failed:** a rolling restart lost frames of calls in two of four runs, in 709 restarts under ten calls. [The trace and the fix](random-misses.md#a-rolling-restart) are recorded with the earlier ones.
+**One script failed:** a rolling restart lost frames of calls in two of four runs, in 709 restarts under ten calls. Two causes are fixed, and [it still fails](random-misses.md#a-rolling-restart).
 
 ## The older faults
 
@@ -38,3 +38,7 @@ Of the other 172 scripts, 166 passed unchanged in their one run. Six rely on a s
 | `new-relay-addresses-end-broadcast`, `restored-publisher-is-live-without-frames` | The last line of `publish` is now often its audience | They skip those lines |
 
 The shared helper of the 13 scripts on calls also declares its pipes as live, which "unchanged" includes.
+
+## After the last fixes
+
+At `a495407b`, the 18 scripts of 0.3.0's faults that need no browser passed all 150 runs again, and the 168 older ones that need none passed once each. The six with browsers and the longer checks were not repeated.
