@@ -104,8 +104,8 @@ The last column is the standby sessions' effect: the slowest 1% spent 3 ms on QU
 
 **The question** is whether the final code keeps P1 to P5 at full size on new seeds, in the surge, with native viewers, and at five times the size. The fifth needs an idle machine of 32 cores.
 
-All runs are of `f5b71e00`, pinned, on unused seeds from 9,200 on that leave each zone a relay (9108 for five nights). [Performance](../docs/performance.md#the-busy-night) has their figures. After the first two I excluded the five machines whose generators had lagged,
-and after the next two one more. The probe had ranked two of those five among the best third.
+All runs are of `f5b71e00`. Those on many machines are pinned, and on unused seeds from 9,200 on that leave each zone a relay (9108 for five nights). [Performance](../docs/performance.md#the-busy-night) has their figures. After the first two I excluded the five machines whose generators had lagged,
+and after the next two one more. The probe had ranked two of those five 8th and 16th of 44.
 
 | Run; seed | Waits over 3 s | Where |
 | --- | --- | --- |
@@ -115,6 +115,8 @@ and after the next two one more. The probe had ranked two of those five among th
 | `browser-night-surge`; 9211 | 7,729 | 6,386 on one starved machine, and 1,296 at five zones' last relays |
 | `busy-night-faults`; 9204, 9205 | 8,810 and 6,057 viewers | The embedded distributor's queue after the restart: 1.6 s on average. A publisher with 8 vCPUs in the second run was hardly faster than one with 4 |
 | `five-nights-faults`; 9108 | 36,136 | Not split. The generators of 10 of 80 machines lagged by over 2 s. All 200,000 played at the end of the ramp, and the distributors took 2 cores |
+| `browser-night-fifth`; 9300 | 42 | One Zen 3 guest of 32 vCPUs, not pinned. The generator lagged by 109 ms at p99 |
+| The same; 9301, 9302 | 29,091 and 1,174 | I stopped 9301 after half a minute, and ran both with `--pin-generators` alone. They lagged by 147 and 69 ms, and missed by far more. Here the three relays had no CPUs of their own and the generators no lower priority; the seeds differ too |
 
 ### The second table
 
