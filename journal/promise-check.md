@@ -116,7 +116,7 @@ unusual files, and 42 streams of ffmpeg and GStreamer. Six of those were also re
 ## The second check
 
 [Its README](../tests/promises/README.md) has the method. It adds zones, three renditions, the TCP fallback, Firefox as a caller, sound in the pages, and overlapping faults.
-Every run had 20% loss, and three CPUs of a virtual machine on which builds and simulations of low priority ran too, at a load of 75 to 210 on 32 CPUs unless stated.
+Every run had 20% loss, and three CPUs of a virtual machine on which builds and simulations of low priority ran too, at a load of 2 to 210 on 32 CPUs at its start.
 Times are the worst of the run, without the viewer over TCP. Every full run is listed. Three shorter ones served to develop the harness.
 
 | Commit | Profile | Faults | Frames | Last frame after a removal | Join | Wait | P1 to P4 | P5 |
@@ -127,13 +127,22 @@ Times are the worst of the run, without the viewer over TCP. Every full run is l
 | `ed885890` | Players, overlapping | 102 | 283,088 | 1.53 s | 3.72 s | 3.85 s | Held | Find 3 |
 | `ed885890` | Call pages | 51 | 187,029 | 1.73 s | 2.11 s | 5.44 s | Held | Finds 1, 2 and 4 |
 | `4fef724d` | Native | 56 | 611,102 | 1.71 s | 1.85 s | 2.14 s | Held | Held |
+| `7c21b437` | Players | 51 | 230,811 | 1.70 s | 2.16 s | 2.13 s | Held | Held |
+| `7c21b437` | Native | 56 | 598,979 | 1.67 s | 1.67 s | 1.66 s | Held | Find 2 |
+| `7c21b437` | Call pages; only the faults of listed relays, the path and the browsers | 22 | 84,799 | 0.88 s | 1.55 s | 6.46 s | Held | Finds 5 and 6 |
+
+The runs of `7c21b437` used the optimized debug build. One later commit changed the product: `522c5ad8`, in a viewer's choice of a relay. It was read, and not run.
 
 | | Find | State |
 | --- | --- | --- |
 | 1 | After all relays had restarted, a call between pages had its audio after 2.1 to 2.6 s, and its video after 3.5 and 4.8 s | A [known issue](../docs/known-issues.md) |
-| 2 | A viewer that joins while all distributors are paused tries a second relay, and then misses 2 to 5 pictures after its cached ones. It reports them, and the video waits for the next keyframe. That left 7 and 10% of two short viewings undecodable | A known issue |
+| 2 | A viewer that joins while all distributors are paused or dead tries a second relay, and then misses 2 to 8 pictures after its cached ones. It reports them, and the video waits for the next keyframe. That left 7 to 10% of three short viewings undecodable | A known issue |
 | 3 | With overlapping faults, four pages joined in 3.3 to 3.7 s, each while a distributor was down, and a playing page twice waited 3.2 to 3.9 s | Not traced. Overlapping faults are a known issue, but one of the joins met only the death of both distributors |
 | 4 | Firefox's video stopped for 5.4 s without a fault, when the harness started 51 viewers within 5 s on the same CPUs. Its own encoders stalled | The harness now starts them at a fifth of that rate |
+| 5 | Firefox's video was absent at the desk for 3.3 to 6.5 s four times, twice without a fault at its start, and 7.5% of it was missing (3.7% at `ed885890`). Its audio always returned within 2.5 s. In the two periods that were read, Firefox encoded about 4 pictures a second and skipped audio, as when it lacks CPU time | A known issue. Not traced, so neither the shared CPUs nor a regression is ruled out |
+| 6 | One native joiner could not decode 2% of its pictures in a short viewing | Not traced |
+
+The native call lacked 1.3% of its video in one direction at `7c21b437`, against 0.2% or less in the three earlier runs. The pictures were not delivered, so P5 holds; whether that is a regression is open.
 
 **The checker was wrong at first.** A native viewer's empty name of a browser matched the empty outage of every fault, so every fault stopped its clock for P5. All 12 planted defects were found
 nevertheless, because none lay inside a fault. It showed in a slowest join of 0.44 s, in a run that killed both distributors. A 13th defect now covers that, and the table has the records as judged after the fix,
