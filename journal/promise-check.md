@@ -140,7 +140,7 @@ The runs of `7c21b437` used the optimized debug build. One later commit changed 
 | 3 | With overlapping faults, four pages joined in 3.3 to 3.7 s, each while a distributor was down, and a playing page twice waited 3.2 to 3.9 s | Not traced. Overlapping faults are a known issue, but one of the joins met only the death of both distributors |
 | 4 | Firefox's video stopped for 5.4 s without a fault, when the harness started 51 viewers within 5 s on the same CPUs. Its own encoders stalled | The harness now starts them at a fifth of that rate |
 | 5 | Firefox's video was absent at the desk for 3.3 to 6.5 s four times, twice without a fault at its start, and 7.5% of it was missing (3.7% at `ed885890`). Its audio always returned within 2.5 s. In the two periods that were read, Firefox encoded about 4 pictures a second and skipped audio, as when it lacks CPU time | A known issue. Not traced, so neither the shared CPUs nor a regression is ruled out |
-| 6 | One native joiner could not decode 2% of its pictures in a short viewing | Not traced |
+| 6 | One native viewer missed 4 pictures around the death of a relay, which left 2% of its short viewing undecodable | The known issue of video that waits for a keyframe after a failover. Not traced |
 
 The native call lacked 1.3% of its video in one direction at `7c21b437`, against 0.2% or less in the three earlier runs. The pictures were not delivered, so P5 holds; whether that is a regression is open.
 
