@@ -11,6 +11,6 @@
 | `evening`, and `mass-removal` on a large machine | `ec46b1f` |
 | 200,000 viewers | About `112b137` |
 | A million listeners | About `ce7fb99` |
-| Other scenarios; their fifth of the night | `6d02affd`; `6f7ad30b` |
+| Other scenarios; their fifth of the night | `6d02affd`, but about `522c5ad8` for the random schedules, the zone of 300 and 15 seeds of `degraded-relay`; `6f7ad30b` |
 | A full network | `a495407b` with the return of viewers without video |
 | `key-faults` in `sim` | About `38617c6` |

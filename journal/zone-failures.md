@@ -25,7 +25,7 @@ Once the queue exceeds the 2.5 s of an attempt, no attempt succeeds, and each is
 
 Leaving out the remote backoff, the longer timeout, or sparser repeats at relays that had not answered, each changed nothing on two seeds. Those three were not kept.
 
-With a queue of 200 ms and a link for the audio of half of 50 listeners, 14 to 18 had no audio 10 s after the restart, and 3 to 7 after 19 s. With all changes, one had none after 10 s.
+With a queue of 200 ms and a link for the audio of half of 50 listeners, 14 to 18 had no audio 10 s after the restart, and 3 to 7 after 19 s. With the kept changes, on six new seeds, 0 to 2 had none after 10 s, and 0 or 1 after 19 s. In one of them, 14 had a gap after 11 s.
 Each page still collects about eight of Chromium's penalties, so its handshakes wait over a second. A remote relay could tell a page that its zone is back, without any penalty. That was not built, because the pages that wait longest reach no relay.
 
 The shared repeats also help native viewers. In `paused-zone.toml`, six control runs had 213 periods of over 3 s without a frame, and three runs now have none. Its joins and video are still late.
@@ -75,7 +75,7 @@ A link now counts as deficient only once it has met a limit, and the probe start
 | Build; fresh seeds | Miss P5 | Without a frame | Only without a picture | Only undecoded frames | By 5 s or more |
 | --- | --- | --- | --- | --- | --- |
 | Control; 800 | 70, or 8.8% | 40 | 17 | 13 | 13 |
-| With the changes above; 3,000 | 235, or 7.8% | 135 | 63 | 37 | 49 |
+| With all changes; 3,000 | 233, or 7.8% | 135 | 62 | 36 | 50 |
 
 That difference is within the noise. One more of the 3,000 (970000543) keeps P5 but fails to recover, with the control too: 10 s after its last fault, viewers behind queues of 20 ms with runs of 20% loss get 71% of the frames. It is not traced.
 
@@ -103,6 +103,14 @@ Of [the fifth of the night](../docs/performance.md#other-scenarios), two runs sh
 - **After a zone's outage of 5 s, 7% of all video was still frozen 40 s later.** A viewer without video subscribes at home without video too, so that feed probes first.
   The trial counted as deficient after 0.3 s and was closed, again and again. Such a viewer now moves home as soon as the trial has caught up. In `dead-zone.toml`, the video that is frozen 8 s after the relays'
   return fell from 5.3 and 12.9% to 0.9 and 4.7% on two seeds. The last viewer still needs 13 and 21 s, which is not traced. The real run was not repeated.
+
+## A probable regression
+
+The zone of 300 viewers that loses two of three relays, with renditions and an egress limit, keeps P5 on 13 of 20 seeds. The control does on 19 of the same 20. Five misses are single viewers with 52 to 71 undecoded frames, and two are video resumptions of 3.0 and 3.1 s.
+In the one that was traced, a viewer at the last relay had no trial, paused for a moment 3.5 s after the failure, and decoded no picture until the next keyframe.
+The suspect is the later comparison of a resuming viewer, which keeps more of them at that relay. **That is untested,** and other changes lie between the two builds. To test it, leave `LinkMonitor::is_resumption` false.
+
+`degraded-relay` keeps P5 on none of the five seeds that both builds ran.
 
 ## The size of the code
 
