@@ -84,3 +84,42 @@ eight threads passed 10,000, and they failed 40,000 at 1.2 Mbit/s with the gener
 
 The TLS server has the easier stream: all its keyframes have 36 kB, whereas ours vary up to [twice that](keyframe-lateness.md). It ran with the host's TCP settings.
 A join's cost is the ramp's CPU time above the steady cost, with 3,000 viewers and a build whose send interval is fixed at 300 ms.
+
+## Browsers, two searches at once
+
+`522c5ad8`, on another Zen 3 guest, with 16 CPUs for each search. The generator was at most 4 ms late at p99. No search could find more than 3,450 or 4,450.
+
+| Load | Round 1 | Round 2 | Round 3 |
+| --- | --- | --- | --- |
+| `capacity-browser` | 3,000 3,300 (3,450) | 3,000 3,300 (3,450) | (3,000) 2,700 2,850 |
+| `capacity-browser-clean` | 4,000 4,300 4,450 | (4,000) 3,700 (3,850) | 4,000 4,300 (4,450) |
+
+The medians are 12 and 15% above those of four searches at once, but the guest and the commit differ too. The failures at 4,000 and 3,850 missed the bound of 500 ms for p99.9 by 10 and 21 ms, at 82% utilization, which fits
+[a large keyframe](keyframe-lateness.md). The relay with a separate gateway was not measured again: it held 350 lossy browsers on such a guest.
+
+Six kills beside 2,800 emulated browsers took real pages 0.5 to 2.1 s, and emulated ones at most 1.5, 2.8, 2.2, 2.3, 2.97 and 2.4 s. Three kills at `ed885890` took at most 0.9 and 2.2 s.
+Before the resumption at a recent keyframe, crowds of 1,200 to 1,800 had needed up to 4.8 s. So that is no longer a known issue, although the margin is small.
+
+## SRS
+
+SRS 6.0 alternated with about `a495407b` on one CPU of a Zen 4 guest with a load of 70 to 80, and nine CPUs generated the load. SRS passes when 99.9% of its frames arrive within 500 ms.
+
+| Server | Round 1 | Round 2 | Round 3 |
+| --- | --- | --- | --- |
+| SRS, `mw_msgs 32` | (700) (600) (550) | (700) (600) 550 | (700) (600) (550) |
+| `capacity-browser-clean` | (3,700) (3,100) 2,850 | (3,700) (3,100) 2,850 | (3,700) (3,100) 2,850 |
+
+Earlier series had four CPUs for the load, and our generator was 80 to 270 ms late in all but one run. In a quieter period SRS passed 400 to 600 and failed 675, and we passed 2,400 twice and failed 2,800 twice. In a busier
+one SRS failed 550 three times, and we failed 2,300 three times.
+
+## Over veth
+
+One run each at `522c5ad8`, with four at once on Zen 3. The model of the kernel alone is for Zen 5.
+
+| Path | Passed | Failed | µs for a viewer-second at the failed count | The kernel alone would allow |
+| --- | --- | --- | --- | --- |
+| veth | 3,000 | 4,000 | 205 | 18,000 |
+| veth without segmentation offload | 1,000 | 1,400 | 589 | 3,700 |
+
+Without the offload, the kernel handles each datagram by itself, and our changes matter little. With 900 viewers on the busy Zen 4 guest, three alternating runs cost 718 to 776 µs
+for a viewer-second, against 791 to 904 for 0.3.0. With the offload they cost 555 to 615 against 616 to 696, at a short send interval. Each version missed the bound on delay in one of its six runs.

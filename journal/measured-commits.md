@@ -4,7 +4,8 @@
 
 | Figures | Commit |
 | --- | --- |
-| Browser and native viewers per relay core, and delay against load | `622bc0f4` with the change of `4266c4a5` |
+| Browser viewers in two searches at once, their failover, and veth; against SRS | `522c5ad8`; about `a495407b` |
+| Browser viewers in four searches at once, native viewers, and delay against load | `622bc0f4` with the change of `4266c4a5` |
 | Eight threads; commands | `6f22150e` with that change; `4266c4a5` |
 | The busy night | `f5b71e00` |
 | The 40,000-viewer nights of earlier releases, `sim`, `bench` and the three sites | `6be55d9` |
