@@ -131,7 +131,7 @@ Times are the worst of the run, without the viewer over TCP. Every full run is l
 | `7c21b437` | Native | 56 | 598,979 | 1.67 s | 1.67 s | 1.66 s | Held | Find 2 |
 | `7c21b437` | Call pages; only the faults of listed relays, the path and the browsers | 22 | 84,799 | 0.88 s | 1.55 s | 6.46 s | Held | Finds 5 and 6 |
 
-The runs of `7c21b437` used the optimized debug build. One later commit changed the product: `522c5ad8`, in a viewer's choice of a relay. It was read, and not run.
+The runs of `7c21b437` used the optimized debug build. One later commit changed the product: `522c5ad8`, in a viewer's choice of a relay. The four runs below have it.
 
 | | Find | State |
 | --- | --- | --- |
@@ -139,10 +139,21 @@ The runs of `7c21b437` used the optimized debug build. One later commit changed 
 | 2 | A viewer that joins while all distributors are paused or dead tries a second relay, and then misses 2 to 8 pictures after its cached ones. It reports them, and the video waits for the next keyframe. That left 7 to 10% of three short viewings undecodable | A known issue |
 | 3 | With overlapping faults, four pages joined in 3.3 to 3.7 s, each while a distributor was down, and a playing page twice waited 3.2 to 3.9 s | Not traced. Overlapping faults are a known issue, but one of the joins met only the death of both distributors |
 | 4 | Firefox's video stopped for 5.4 s without a fault, when the harness started 51 viewers within 5 s on the same CPUs. Its own encoders stalled | The harness now starts them at a fifth of that rate |
-| 5 | Firefox's video was absent at the desk for 3.3 to 6.5 s four times, twice without a fault at its start, and 7.5% of it was missing (3.7% at `ed885890`). Its audio always returned within 2.5 s. In the two periods that were read, Firefox encoded about 4 pictures a second and skipped audio, as when it lacks CPU time | A known issue. Not traced, so neither the shared CPUs nor a regression is ruled out |
+| 5 | Firefox's video was absent at the desk for 3.3 to 6.5 s four times, twice without a fault at its start, and 7.5% of it was missing (3.7% at `ed885890`). Its audio always returned within 2.5 s. In the two periods that were read, Firefox encoded about 4 pictures a second and skipped audio, as when it lacks CPU time | A known issue. It did not recur on six CPUs, as below |
 | 6 | One native viewer missed 4 pictures around the death of a relay, which left 2% of its short viewing undecodable | The known issue of video that waits for a keyframe after a failover. Not traced |
 
-The native call lacked 1.3% of its video in one direction at `7c21b437`, against 0.2% or less in the three earlier runs. The pictures were not delivered, so P5 holds; whether that is a regression is open.
+The native call lacked 1.3% of its video in one direction at `7c21b437`, against 0.2% or less in the three earlier runs. The pictures were not delivered, so P5 holds.
+
+Four more runs compared release builds side by side, with seed 1, each on its own CPUs: three for the native profile and six for the pages. The native runs' harness hit an outer timeout while it judged the record, so `check.py` judged them again.
+
+| Commit | Profile | Last frame after a removal | The call's video: missing; longest wait | P1 to P4 | P5 |
+| --- | --- | --- | --- | --- | --- |
+| `ed885890` | Native | 1.83 s | 0.18%; 1.43 s | Held | Held |
+| `b5534d3a` | Native | 1.53 s | **1.23%;** 1.86 s | Held | Held |
+| `ed885890` | Call pages | 1.90 s | 0.90%; 4.02 s | Held | Missed by two waits for the call's video, and one joiner's undecoded pictures |
+| `b5534d3a` | Call pages | 1.56 s | 1.29%; 3.02 s | Held | Missed once, with find 1 |
+
+So find 5 did not recur with more CPUs, and **the native call's missing video is a regression.** It is not traced. `9898496f` changed the congestion control of calls' links in between.
 
 **The checker was wrong at first.** A native viewer's empty name of a browser matched the empty outage of every fault, so every fault stopped its clock for P5. All 12 planted defects were found
 nevertheless, because none lay inside a fault. It showed in a slowest join of 0.44 s, in a run that killed both distributors. A 13th defect now covers that, and the table has the records as judged after the fix,

@@ -108,7 +108,8 @@ Of [the fifth of the night](../docs/performance.md#other-scenarios), two runs sh
 
 The zone of 300 viewers that loses two of three relays, with renditions and an egress limit, keeps P5 on 13 of 20 seeds. The control does on 19 of the same 20. Five misses are single viewers with 52 to 71 undecoded frames, and two are video resumptions of 3.0 and 3.1 s.
 In the one that was traced, a viewer at the last relay had no trial, paused for a moment 3.5 s after the failure, and decoded no picture until the next keyframe.
-The suspect is the later comparison of a resuming viewer, which keeps more of them at that relay. **That is untested,** and other changes lie between the two builds. To test it, leave `LinkMonitor::is_resumption` false.
+The suspect was the later comparison of a resuming viewer, which keeps more of them at that relay. **That guess was wrong:** with `LinkMonitor::is_resumption` always false, the same seven seeds miss (83002, 83003, 83008, 83010, 83015, 83018 and 83019).
+The cause is among the other changes between `ed885890` and `522c5ad8`, which are not bisected. One seed takes 3 minutes of CPU time.
 
 `degraded-relay` keeps P5 on none of the five seeds that both builds ran.
 
