@@ -11,7 +11,7 @@ import { PlayerPage, launchBrowser } from "./browser.js";
 import { Cluster, waitUntil } from "./cluster.js";
 
 /** @import { TestContext } from "node:test" */
-/** @import { Browser } from "playwright-core" */
+/** @import { Browser, BrowserContextOptions } from "playwright-core" */
 /** @import { statistics } from "../src/call/peer-playback.js" */
 
 export const PASSPHRASE = "correct horse";
@@ -37,7 +37,17 @@ export function formatInputs({ toneHz, left, right }) {
  * @param {typeof SOURCE} party
  * @param {string} [motionSize] Replaces the picture by one of this size that fills any bitrate.
  */
-export async function launchChromium(party, motionSize) {
+export function launchChromium(party, motionSize) {
+  return launchWithDevices(party, (args) => launchBrowser("--use-fake-ui-for-media-stream", ...args), motionSize);
+}
+
+/**
+ * Calls `launch` with Chromium's arguments for the microphone and the camera of `party`.
+ * @param {typeof SOURCE} party
+ * @param {(args: string[]) => Promise<Browser>} launch
+ * @param {string} [motionSize]
+ */
+export async function launchWithDevices(party, launch, motionSize) {
   const directory = await mkdtemp(join(tmpdir(), "blindrelay-devices-"));
   const { audio, video } = {
     ...formatInputs(party),
@@ -45,12 +55,11 @@ export async function launchChromium(party, motionSize) {
   };
   const args = `-loglevel error ${audio} ${video} -map 0 -t 1 microphone.wav -map 1 -t 1 -pix_fmt yuv420p camera.y4m`;
   await promisify(execFile)("ffmpeg", args.split(" "), { cwd: directory });
-  const browser = await launchBrowser(
-    "--use-fake-ui-for-media-stream",
+  const browser = await launch([
     "--use-fake-device-for-media-stream",
     `--use-file-for-fake-audio-capture=${directory}/microphone.wav`,
     `--use-file-for-fake-video-capture=${directory}/camera.y4m`,
-  );
+  ]);
   return browser.on("disconnected", () => rm(directory, { recursive: true }));
 }
 
@@ -74,9 +83,10 @@ export class CallPage extends PlayerPage {
    * Sets up a desk with the reporter's credential of `cluster`, and waits until it listens.
    * @param {Browser} browser
    * @param {Cluster} cluster
+   * @param {BrowserContextOptions} options
    */
-  static async openDesk(browser, cluster) {
-    const desk = await CallPage.open(browser, cluster.deskUrl, LAPTOP);
+  static async openDesk(browser, cluster, options = LAPTOP) {
+    const desk = await CallPage.open(browser, cluster.deskUrl, options);
     desk.page.on("dialog", (dialog) => dialog.accept(dialog.type() === "prompt" ? "Renamed" : undefined));
     await desk.setUpDesk(join(cluster.directory, "reporter.key"), PASSPHRASE);
     await desk.waitForState("waiting", "Ready for calls");
@@ -134,6 +144,18 @@ export class CallPage extends PlayerPage {
    */
   pressButton(name) {
     return this.page.getByRole("button", { name, exact: true }).click();
+  }
+
+  /**
+   * Moves the pointer to the center of the button `name`, and returns a function that clicks whatever is there by then.
+   * @param {string} name
+   */
+  async aimAtButton(name) {
+    await this.page.getByRole("button", { name, exact: true }).hover();
+    return async (clickCount = 1) => {
+      await this.page.mouse.down({ clickCount });
+      await this.page.mouse.up({ clickCount });
+    };
   }
 
   /**

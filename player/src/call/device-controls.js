@@ -5,28 +5,49 @@
 
 import { getElement, setShown, setText } from "../dom.js";
 import { AudioGraph } from "../media/audio-graph.js";
-import { DeviceSlot, listDevices } from "../media/devices.js";
+import { DeviceMenu, DeviceSlot } from "../media/devices.js";
+import { addExposureListener, isExposed } from "../media/exposure.js";
+import { isRepeatedClick } from "./click-guard.js";
 
 const LEVEL_INTERVAL_MS = 80;
+const LOST_SPEAKER_TEXT = "The chosen speaker is not connected, so the default speaker plays the sound.";
+const AUDIO_FAILURE_TEXT = "A part of this page did not load. Check your internet connection, and try again.";
 
-/** @typedef {{ microphoneId: string, cameraId: string, isMuted: boolean, videoKind?: DeviceKind }} DeviceChoices */
+/**
+ * @typedef {object} DeviceChoices
+ * @property {string} microphoneId
+ * @property {string} cameraId
+ * @property {string} [speakerId]
+ * @property {boolean} isMuted
+ * @property {DeviceKind} [videoKind]
+ */
 
 export class DeviceControls {
   /** @type {AudioGraph | undefined} */
   audio;
   microphone = new DeviceSlot(() => this.#handleChange());
   video = new DeviceSlot(() => this.#handleChange());
+  /** Only the user changes it, so it outlasts a call. */
   #isMuted = false;
   #isInCall = false;
+  #audioProblem = "";
   /** @type {Promise<void> | undefined} */
   #audioStart;
   /** @type {MediaStreamTrack | undefined} */
   #videoTrack;
   #preview = getElement("preview", HTMLVideoElement);
-  #choices = {
-    microphone: getElement("microphone-choice", HTMLSelectElement),
-    camera: getElement("camera-choice", HTMLSelectElement),
-    speaker: getElement("speaker-choice", HTMLSelectElement),
+  #menus = {
+    microphone: new DeviceMenu(getElement("microphone-choice", HTMLSelectElement), "audioinput", () =>
+      this.microphone.track ? this.openMicrophone() : this.#onChange(),
+    ),
+    camera: new DeviceMenu(getElement("camera-choice", HTMLSelectElement), "videoinput", () =>
+      this.video.kind === "camera" ? this.video.openDevice("camera", this.#menus.camera.deviceId) : this.#onChange(),
+    ),
+    speaker: new DeviceMenu(getElement("speaker-choice", HTMLSelectElement), "audiooutput", async () => {
+      this.#setAudioProblem("");
+      await this.tryStartAudio();
+      await this.#applySpeaker();
+    }),
   };
   #worker;
   #onChange;
@@ -38,28 +59,37 @@ export class DeviceControls {
   constructor(worker, onChange) {
     this.#worker = worker;
     this.#onChange = onChange;
-    const { microphone, camera, speaker } = this.#choices;
-    getElement("microphone", HTMLElement).onclick = () => {
-      this.#isMuted = this.microphone.track !== undefined && !this.#isMuted;
-      return this.microphone.track ? this.#handleChange() : this.openMicrophone();
+    // Every click turns a device off. The second click of a double click does not turn it on again.
+    getElement("microphone", HTMLElement).onclick = (event) => {
+      const isOn = this.microphone.track !== undefined && !this.#isMuted;
+      if (isOn || !isRepeatedClick(event)) {
+        this.#isMuted = isOn;
+        this.#handleChange();
+        return this.microphone.track || this.openMicrophone();
+      }
     };
     for (const kind of /** @type {const} */ (["camera", "screen"])) {
-      getElement(kind, HTMLElement).onclick = () =>
-        this.video.kind === kind ? this.video.closeDevice() : this.video.openDevice(kind, camera.value);
+      getElement(kind, HTMLElement).onclick = (event) =>
+        this.video.kind === kind
+          ? this.video.closeDevice()
+          : isRepeatedClick(event) || this.video.openDevice(kind, this.#menus.camera.deviceId);
     }
     const [menuButton, menu] = [getElement("show-devices", HTMLElement), getElement("devices", HTMLElement)];
+    const setMenuShown = (/** @type {boolean} */ isShown) => {
+      menu.hidden = !isShown;
+      menuButton.ariaExpanded = String(isShown);
+    };
     menuButton.onclick = () => {
-      menu.hidden = !menu.hidden;
-      menuButton.ariaExpanded = String(!menu.hidden);
+      setMenuShown(menu.hidden);
+      this.#setAudioProblem("");
       this.#listDevices();
     };
-    microphone.onchange = () => this.microphone.track && this.openMicrophone();
-    camera.onchange = () => this.video.kind === "camera" && this.video.openDevice("camera", camera.value);
-    speaker.onchange = async () => {
-      await this.startAudio();
-      this.audio?.context.setSinkId?.(speaker.value).catch(() => (speaker.value = ""));
-    };
-    navigator.mediaDevices?.addEventListener("devicechange", () => this.#listDevices());
+    // A device's label may contain its owner's name.
+    addExposureListener(() => isExposed() && setMenuShown(false));
+    navigator.mediaDevices?.addEventListener("devicechange", async () => {
+      await this.#listDevices();
+      await this.#applySpeaker();
+    });
     setShown("screen", "getDisplayMedia" in (navigator.mediaDevices ?? {}));
     setShown("speaker-field", "setSinkId" in AudioContext.prototype);
     const level = getElement("level", HTMLMeterElement);
@@ -68,57 +98,74 @@ export class DeviceControls {
   }
 
   get problem() {
-    return `${this.microphone.problem} ${this.video.problem}`.trim();
+    return [this.microphone.problem, this.video.problem, this.#audioProblem].filter(Boolean).join(" ");
   }
 
-  /** Must first be called from a user's action, without which a browser plays no sound. */
+  /** Must first be called from a user's action, without which a browser plays no sound. It can follow a failure. */
   startAudio() {
-    const audio = (this.audio ??= new AudioGraph());
-    audio.context.resume();
-    return (this.#audioStart ??= audio
-      .startWorklets()
-      .then(({ capturePort, playoutPort }) => this.#worker.callMethod("setAudioPorts", capturePort, playoutPort)));
+    this.#audioStart ??= this.#createAudio();
+    this.audio?.context.resume();
+    return this.#audioStart;
+  }
+
+  /** Returns whether `startAudio` has succeeded. A failure is shown in `problem`. */
+  async tryStartAudio() {
+    try {
+      await this.startAudio();
+      return true;
+    } catch {
+      this.#setAudioProblem(AUDIO_FAILURE_TEXT);
+      return false;
+    }
   }
 
   /** Returns whether it is open. */
   async openMicrophone() {
-    const [isOpen] = await Promise.all([
-      this.microphone.openDevice("microphone", this.#choices.microphone.value),
-      this.startAudio(),
+    const [isOpen, hasAudio] = await Promise.all([
+      this.microphone.openDevice("microphone", this.#menus.microphone.deviceId),
+      this.tryStartAudio(),
     ]);
-    return isOpen;
+    if (isOpen && !hasAudio) {
+      this.microphone.closeDevice();
+    }
+    return isOpen && hasAudio;
   }
 
   /** @returns {DeviceChoices} */
   getChoices() {
-    const { microphone, camera } = this.#choices;
+    const { microphone, camera, speaker } = this.#menus;
     return {
-      microphoneId: microphone.value,
-      cameraId: camera.value,
+      microphoneId: microphone.deviceId,
+      cameraId: camera.deviceId,
+      speakerId: speaker.deviceId,
       isMuted: this.#isMuted,
       videoKind: this.video.kind,
     };
   }
 
   /**
-   * Opens exactly the devices of `choices`, and returns once the microphone is open or has failed.
+   * Opens exactly the devices of `choices`, and returns whether the microphone is open. The default speaker replaces a
+   * missing one.
    * @param {DeviceChoices} choices
    */
-  openChoices({ microphoneId, cameraId, isMuted, videoKind }) {
-    this.#choices.microphone.replaceChildren(new Option("", microphoneId));
-    this.#choices.camera.replaceChildren(new Option("", cameraId));
+  async openChoices({ microphoneId, cameraId, speakerId = "", isMuted, videoKind }) {
+    const { microphone, camera, speaker } = this.#menus;
+    [microphone.deviceId, camera.deviceId, speaker.deviceId] = [microphoneId, cameraId, speakerId];
     this.#isMuted = isMuted;
+    this.#updateButtons();
     if (videoKind) {
       this.video.openDevice(videoKind, cameraId);
     }
-    return this.openMicrophone();
+    const isOpen = await this.openMicrophone();
+    // A browser accepts a speaker's ID only once the page may use a microphone.
+    await this.#applySpeaker();
+    return isOpen;
   }
 
   /** @param {boolean} isInCall At the end of a call, every device closes. */
   setInCall(isInCall) {
     this.#isInCall = isInCall;
     if (!isInCall) {
-      this.#isMuted = false;
       this.microphone.closeDevice();
       this.video.closeDevice();
     }
@@ -134,6 +181,52 @@ export class DeviceControls {
       // The element has no picture while its size changes.
       return undefined;
     }
+  }
+
+  async #createAudio() {
+    const audio = (this.audio = new AudioGraph());
+    // The context stops with this event when its speaker is disconnected.
+    audio.context.addEventListener("error", () => this.#useDefaultSpeaker());
+    try {
+      const { capturePort, playoutPort } = await audio.startWorklets();
+      await this.#worker.callMethod("setAudioPorts", capturePort, playoutPort);
+    } catch (error) {
+      // A context never fetches a failed module again.
+      [this.audio, this.#audioStart] = [undefined, undefined];
+      audio.context.close();
+      throw error;
+    }
+    if (this.#audioProblem === AUDIO_FAILURE_TEXT) {
+      this.#setAudioProblem("");
+    }
+  }
+
+  async #applySpeaker() {
+    const { deviceId } = this.#menus.speaker;
+    try {
+      await this.audio?.setSpeaker(deviceId);
+    } catch {
+      await (deviceId === this.#menus.speaker.deviceId && this.#useDefaultSpeaker());
+    }
+  }
+
+  async #useDefaultSpeaker() {
+    if (this.#menus.speaker.deviceId) {
+      this.#menus.speaker.deviceId = "";
+      await this.#handleLostSpeaker();
+      await this.#listDevices();
+    }
+  }
+
+  #handleLostSpeaker() {
+    this.#setAudioProblem(LOST_SPEAKER_TEXT);
+    return this.#applySpeaker();
+  }
+
+  /** @param {string} problem */
+  #setAudioProblem(problem) {
+    this.#audioProblem = problem;
+    this.#onChange();
   }
 
   #handleChange() {
@@ -162,19 +255,22 @@ export class DeviceControls {
   #updateButtons() {
     const [hasMicrophone, { kind }] = [this.microphone.track !== undefined, this.video];
     const openLabel = this.#isInCall ? "Turn on microphone" : "Check microphone";
-    setText("microphone-label", hasMicrophone ? (this.#isMuted ? "Unmute" : "Mute") : openLabel);
+    setText("microphone-label", this.#isMuted ? "Unmute" : hasMicrophone ? "Mute" : openLabel);
     setText("camera-label", kind === "camera" ? "Turn off camera" : "Turn on camera");
     setText("screen-label", kind === "screen" ? "Stop sharing" : "Share screen");
     setShown("level", hasMicrophone && !this.#isMuted);
-    const isSilent = hasMicrophone ? this.#isMuted : this.#isInCall;
+    const isSilent = this.#isMuted || (!hasMicrophone && this.#isInCall);
     getElement("microphone", HTMLElement).className = isSilent ? "off warning" : "";
     getElement("camera", HTMLElement).className = kind === "camera" ? "on" : "off";
     getElement("screen", HTMLElement).className = kind === "screen" ? "on" : "";
   }
 
-  #listDevices() {
-    listDevices(this.#choices.microphone, "audioinput");
-    listDevices(this.#choices.camera, "videoinput");
-    listDevices(this.#choices.speaker, "audiooutput");
+  async #listDevices() {
+    const devices = (await navigator.mediaDevices?.enumerateDevices()) ?? [];
+    this.#menus.microphone.showDevices(devices);
+    this.#menus.camera.showDevices(devices);
+    if (this.#menus.speaker.showDevices(devices)) {
+      await this.#handleLostSpeaker();
+    }
   }
 }

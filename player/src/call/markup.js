@@ -15,7 +15,7 @@ export function formatIcon(name) {
 }
 
 export const TOGGLES_MARKUP = /* HTML */ `
-  <div id="toggles">
+  <div id="toggles" data-shareable="tree">
     <button id="microphone">
       ${formatIcon("microphone")}<span id="microphone-label"></span>
       <meter id="level" aria-hidden="true"></meter>
@@ -27,7 +27,7 @@ export const TOGGLES_MARKUP = /* HTML */ `
 `;
 
 export const DEVICES_MARKUP = /* HTML */ `
-  <div id="devices" class="fields" hidden>
+  <div id="devices" class="fields" data-shareable="tree" hidden>
     <label
       >Microphone
       <select id="microphone-choice"></select
@@ -65,31 +65,35 @@ export const CHAT_MARKUP = /* HTML */ `
   </section>
 `;
 
+/** It is shareable as far as the other party knows it already. */
 export const PANEL_MARKUP = /* HTML */ `
-  <section id="panel" class="card" aria-label="Call">
-    <p id="air" role="alert"></p>
-    <div id="stage">
-      <canvas id="picture" role="img" aria-label="The other party’s video" hidden></canvas>
-      <div id="status">
-        <div id="emblem">${formatIcon("phone")}</div>
-        <div role="status">
-          <h2 id="heading" tabindex="-1" dir="auto"></h2>
-          <p id="explanation"></p>
+  <section id="panel" class="card" aria-label="Call" data-shareable>
+    <div id="display">
+      <p id="air" role="alert" data-shareable></p>
+      <p id="second-caller" class="notice" role="alert"></p>
+      <div id="stage" data-shareable>
+        <canvas id="picture" role="img" aria-label="The other party’s video" data-shareable hidden></canvas>
+        <div id="status" data-shareable="tree">
+          <div id="emblem">${formatIcon("phone")}</div>
+          <div role="status">
+            <h2 id="heading" tabindex="-1" dir="auto"></h2>
+            <p id="explanation"></p>
+          </div>
+          <p id="duration" role="timer" aria-label="Duration of the call"></p>
         </div>
-        <p id="duration" role="timer" aria-label="Duration of the call"></p>
+        <video id="preview" aria-label="Your own video" data-shareable muted playsinline hidden></video>
       </div>
-      <video id="preview" aria-label="Your own video" muted playsinline hidden></video>
     </div>
-    <p id="notice" class="notice" role="alert"></p>
     <div id="controls">
       ${TOGGLES_MARKUP}
-      <div id="actions">
+      <div id="actions" class="call-actions" data-shareable="tree">
         <button id="connect" class="positive" hidden>${formatIcon("phone")}<span id="connect-label"></span></button>
         <button id="hang-up" class="negative" hidden>${formatIcon("phone")}<span id="hang-up-label"></span></button>
       </div>
     </div>
+    <p id="notice" class="notice" role="alert" data-shareable></p>
     ${DEVICES_MARKUP}
-    <div id="safety" hidden>
+    <div id="safety" data-shareable="tree" hidden>
       ${formatIcon("lock")}
       <p>
         Safety code <output id="safety-code"></output>

@@ -6,6 +6,7 @@
 
 import { getElement, setShown, setText } from "../dom.js";
 import { ChatView } from "./chat-view.js";
+import { guardButton } from "./click-guard.js";
 import { DeviceControls } from "./device-controls.js";
 import { PANEL_MARKUP } from "./markup.js";
 import { PeerPlayback, statistics } from "./peer-playback.js";
@@ -24,6 +25,7 @@ export class CallPanel {
   onDeviceChange = () => {};
   /** When the current call was first connected, on the page's clock. It stays through interruptions. */
   connectionTime = NaN;
+  #isDecline = false;
   #lastPageUpdate = 0;
   #playback;
   #worker;
@@ -40,9 +42,14 @@ export class CallPanel {
     this.#playback = new PeerPlayback(getElement("picture", HTMLCanvasElement), () =>
       worker.callMethod("requireKeyframe"),
     );
-    // The second click of a double click would hit the button that has taken the first one's position.
-    getElement("connect", HTMLElement).onclick = ({ detail }) => detail < 2 && this.onConnect();
-    getElement("hang-up", HTMLElement).onclick = ({ detail }) => detail < 2 && this.onHangUp();
+    // It has only the conversation with the party that gets the screen.
+    getElement("chat", HTMLElement).dataset.shareable = "tree";
+    guardButton(getElement("connect", HTMLElement), () => this.onConnect());
+    guardButton(
+      getElement("hang-up", HTMLElement),
+      () => this.onHangUp(),
+      () => !this.#isDecline,
+    );
     addEventListener("click", () => this.devices.audio?.context.resume());
     addEventListener("beforeunload", (event) => this.isConnected && event.preventDefault());
     addEventListener("pagehide", () => worker.callMethod("stop"));
@@ -62,15 +69,20 @@ export class CallPanel {
   /** Opens the microphone unless it is open or has failed before, and returns whether the call may go ahead. */
   async prepareDevices() {
     const needsMicrophone = !this.devices.microphone.track && !this.skipsMicrophone;
-    return needsMicrophone ? this.devices.openMicrophone() : this.devices.startAudio().then(() => true);
+    return needsMicrophone ? this.devices.openMicrophone() : this.devices.tryStartAudio();
   }
 
   /**
    * @param {string} name
    * @param {[string, string]} texts
-   * @param {{ connect?: string, hangUp?: string, hasDevices?: boolean }} buttons The labels of those to show.
+   * @param {{ connect?: string, hangUp?: string, hasDevices?: boolean, subject?: number }} buttons The labels of those
+   *   to show, and the index of the call or the invite that they act on.
    */
-  showState(name, [heading, explanation], { connect = "", hangUp = "", hasDevices = true }) {
+  showState(name, [heading, explanation], { connect = "", hangUp = "", hasDevices = true, subject = 0 }) {
+    this.#isDecline = hangUp === "Decline";
+    getElement("connect", HTMLElement).dataset.meaning = String(subject);
+    getElement("hang-up", HTMLElement).dataset.meaning = `${hangUp} ${subject}`;
+    getElement("connect", HTMLElement).classList.toggle("long", this.skipsMicrophone);
     const focused = document.activeElement;
     document.body.dataset.state = name;
     setText("heading", heading);
@@ -81,7 +93,7 @@ export class CallPanel {
     setShown("hang-up", hangUp !== "");
     setShown("controls", hasDevices);
     if (focused?.closest("#call [hidden]")) {
-      getElement("heading", HTMLElement).focus();
+      getElement("heading", HTMLElement).focus({ preventScroll: true });
     }
   }
 
@@ -152,7 +164,7 @@ export class CallPanel {
     const isSuspended = this.isConnected && this.devices.audio?.context.state !== "running";
     const audioProblem =
       isSuspended && "The sound has stopped in both directions. Connect a speaker, and click on this page.";
-    setText("notice", this.devices.problem || audioProblem || mediaProblem);
+    setText("notice", [this.devices.problem, audioProblem, mediaProblem].filter(Boolean).join(" "));
   }
 }
 

@@ -4,6 +4,7 @@
 /** @import { PartyWorker } from "../call/panel.js" */
 
 import { CallPanel, formatDuration } from "../call/panel.js";
+import { addExposureListener, isExposed, setTitle } from "../media/exposure.js";
 import { CallLog } from "./call-log.js";
 import { STATE_TEXTS } from "./states.js";
 
@@ -39,6 +40,7 @@ export class Line {
       }
       worker.callMethod("hangUp");
     };
+    addExposureListener(() => this.#showState());
     addEventListener("focus", () => {
       this.#log.unseenCount = 0;
       this.#updateTitle();
@@ -93,7 +95,8 @@ export class Line {
 
   /** The system keeps notifications, so they have no name. */
   #notifyReporter() {
-    if (this.#stateName === "ringing" && !document.hasFocus() && globalThis.Notification?.permission === "granted") {
+    const isAllowed = globalThis.Notification?.permission === "granted" && !isExposed();
+    if (this.#stateName === "ringing" && !document.hasFocus() && isAllowed) {
       try {
         this.#notification = new Notification("A source is calling", { requireInteraction: true });
         this.#notification.onclick = () => focus();
@@ -105,17 +108,24 @@ export class Line {
 
   #showState() {
     const [name, call] = [this.#stateName, this.#call];
+    // The source does not know the name of their invite.
+    const callerName = isExposed() ? "A source" : `${call?.name}`;
     /** @type {typeof STATE_TEXTS} */
     const callTexts = {
-      ringing: [`${call?.name} is calling`, "They do not hear or see you until you accept."],
-      connected: [`${call?.name}`, "Connected, and end-to-end encrypted."],
+      ringing: [`${callerName} is calling`, "They do not hear or see you until you accept."],
+      connected: [callerName, "Connected, and end-to-end encrypted."],
     };
     // The end of a call is followed at once by the line's next state.
     const texts = callTexts[name] ?? STATE_TEXTS[name];
     if (texts) {
       const hangUp = call && (call.isAccepted ? "Hang up" : "Decline");
       const connect = name === "ringing" ? "Accept" : "";
-      this.panel.showState(name, texts, { connect, hangUp, hasDevices: !FINAL_STATES.includes(name) });
+      this.panel.showState(name, texts, {
+        connect,
+        hangUp,
+        hasDevices: !FINAL_STATES.includes(name),
+        subject: call?.index,
+      });
     }
     this.#updateTitle();
   }
@@ -124,7 +134,6 @@ export class Line {
   #updateTitle() {
     const missedText = this.#log.unseenCount > 0 ? `(${this.#log.unseenCount}) ` : "";
     const isOffline = !this.#call && this.#stateName !== "waiting";
-    document.title =
-      this.#stateName === "ringing" ? "☎ Incoming call" : `${missedText}Desk${isOffline ? " (offline)" : ""}`;
+    setTitle(this.#stateName === "ringing" ? "☎ Incoming call" : `${missedText}Desk${isOffline ? " (offline)" : ""}`);
   }
 }

@@ -79,6 +79,13 @@ export class AudioGraph {
     }
   }
 
+  /** @param {string} deviceId Empty for the default speaker. */
+  async setSpeaker(deviceId) {
+    await this.context.setSinkId?.(deviceId);
+    // It stays pending while the browser allows no sound.
+    this.context.resume().catch(() => {});
+  }
+
   /** Returns the microphone's peak level, from 0 to 1. */
   getLevel() {
     const samples = new Float32Array(this.#input.fftSize);

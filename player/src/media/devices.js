@@ -1,11 +1,17 @@
 // The microphone, and one of camera and screen.
 
+import { beginExposure, endExposure } from "./exposure.js";
+
 /** @typedef {"microphone" | "camera" | "screen"} DeviceKind */
 
 const AUDIO_CONSTRAINTS = { echoCancellation: true, noiseSuppression: true, autoGainControl: true, channelCount: 1 };
 const CAMERA_CONSTRAINTS = { width: 1280, height: 720, frameRate: 30 };
 /** The page's own tab shows what is not meant for the other side. */
 const SCREEN_OPTIONS = { video: { frameRate: 10 }, selfBrowserSurface: "exclude" };
+/** No picture of a screen is used for this long after the page's repaint, which the display may show late. */
+const DISPLAY_DELAY_MS = 500;
+/** A cancelled picker needs no action, so its notice is removed after this time. */
+const SCREEN_PROBLEM_DURATION_MS = 6000;
 
 /**
  * Returns why a device did not open, and what to do about it.
@@ -26,6 +32,38 @@ function describeError(kind, error) {
   return `The ${kind} does not start. Close other programs that use it, and turn it on again.`;
 }
 
+/** @typedef {{ track: MediaStreamTrack | undefined, stopCapture: () => void }} Capture */
+
+/**
+ * @param {MediaStreamConstraints} constraints
+ * @returns {Promise<Capture>}
+ */
+async function captureDevice(constraints) {
+  const [track] = (await navigator.mediaDevices.getUserMedia(constraints)).getTracks();
+  return { track, stopCapture: () => track?.stop() };
+}
+
+/**
+ * Hides the page from before the picker opens until the capture stops, or until the user has chosen another tab.
+ * @returns {Promise<Capture>}
+ */
+async function captureScreen() {
+  try {
+    await beginExposure();
+    const displayDelay = new Promise((resolve) => setTimeout(resolve, DISPLAY_DELAY_MS));
+    const [track] = (await navigator.mediaDevices.getDisplayMedia(SCREEN_OPTIONS)).getTracks();
+    if (track?.getSettings().displaySurface === "browser") {
+      endExposure();
+      return { track, stopCapture: () => track.stop() };
+    }
+    await displayDelay;
+    return { track, stopCapture: () => (track?.stop(), endExposure()) };
+  } catch (error) {
+    endExposure();
+    throw error;
+  }
+}
+
 /** One open track at most. Only the newest request counts, so a device never opens after it was turned off. */
 export class DeviceSlot {
   /** @type {MediaStreamTrack | undefined} */
@@ -35,6 +73,8 @@ export class DeviceSlot {
   /** Why the last request has failed, or the track has ended. */
   problem = "";
   #requestCount = 0;
+  /** @type {Capture | undefined} */
+  #capture;
   #handleChange;
 
   /** @param {() => void} handleChange */
@@ -52,30 +92,29 @@ export class DeviceSlot {
     const choice = deviceId ? { deviceId: { exact: deviceId } } : {};
     // A phone opens only one camera at a time.
     if (kind === "camera" && this.kind === kind) {
-      this.#setTrack(undefined, undefined, "");
+      this.#setCapture(undefined, undefined, "");
     }
     try {
-      const stream = await (kind === "screen"
-        ? navigator.mediaDevices.getDisplayMedia(SCREEN_OPTIONS)
-        : navigator.mediaDevices.getUserMedia(
+      const capture = await (kind === "screen"
+        ? captureScreen()
+        : captureDevice(
             kind === "camera"
               ? { video: { ...CAMERA_CONSTRAINTS, ...choice } }
               : { audio: { ...AUDIO_CONSTRAINTS, ...choice } },
           ));
-      const [track] = stream.getTracks();
-      if (!track || requestCount !== this.#requestCount) {
-        track?.stop();
+      if (capture.track?.readyState !== "live" || requestCount !== this.#requestCount) {
+        capture.stopCapture();
         return false;
       }
       // The browser's own button ends the sharing of a screen, which is no fault.
       const problem = kind === "screen" ? "" : `The ${kind} was disconnected. Connect one, and turn it on again.`;
-      track.onended = () => this.#setTrack(undefined, undefined, problem);
-      this.#setTrack(track, kind, "");
+      capture.track.onended = () => this.#setCapture(undefined, undefined, problem);
+      this.#setCapture(capture, kind, "");
       return true;
     } catch (error) {
-      if (requestCount === this.#requestCount) {
-        this.problem = describeError(kind, error);
-        this.#handleChange();
+      this.#setProblem(requestCount, describeError(kind, error));
+      if (kind === "screen") {
+        setTimeout(() => this.#setProblem(requestCount, ""), SCREEN_PROBLEM_DURATION_MS);
       }
       return false;
     }
@@ -83,31 +122,66 @@ export class DeviceSlot {
 
   closeDevice(problem = "") {
     this.#requestCount += 1;
-    this.#setTrack(undefined, undefined, problem);
+    this.#setCapture(undefined, undefined, problem);
   }
 
   /**
-   * @param {MediaStreamTrack | undefined} track
+   * @param {number} requestCount Nothing changes if there was a later request.
+   * @param {string} problem
+   */
+  #setProblem(requestCount, problem) {
+    if (requestCount === this.#requestCount) {
+      this.problem = problem;
+      this.#handleChange();
+    }
+  }
+
+  /**
+   * @param {Capture | undefined} capture
    * @param {DeviceKind | undefined} kind
    * @param {string} problem
    */
-  #setTrack(track, kind, problem) {
-    this.track?.stop();
-    Object.assign(this, { track, kind, problem });
+  #setCapture(capture, kind, problem) {
+    const previousCapture = this.#capture;
+    this.#capture = capture;
+    Object.assign(this, { track: capture?.track, kind, problem });
+    previousCapture?.stopCapture();
     this.#handleChange();
   }
 }
 
-/**
- * Fills `select` with the devices of `kind`, and keeps its choice if that is still there.
- * @param {HTMLSelectElement} select
- * @param {MediaDeviceKind} kind
- */
-export async function listDevices(select, kind) {
-  const devices = (await navigator.mediaDevices.enumerateDevices()).filter(
-    (device) => device.kind === kind && device.label && device.deviceId !== "default",
-  );
-  const { value } = select;
-  const options = devices.map(({ label, deviceId }) => new Option(label, deviceId, false, deviceId === value));
-  select.replaceChildren(new Option("Default", ""), ...options);
+/** The menu of one kind of device. */
+export class DeviceMenu {
+  /** The chosen device, or an empty string for the default one. */
+  deviceId = "";
+  #select;
+  #kind;
+
+  /**
+   * @param {HTMLSelectElement} select
+   * @param {MediaDeviceKind} kind
+   * @param {() => void} handleChoice
+   */
+  constructor(select, kind, handleChoice) {
+    this.#select = select;
+    this.#kind = kind;
+    select.onchange = () => ((this.deviceId = select.value), handleChoice());
+  }
+
+  /**
+   * Fills the menu. If the chosen device is gone, it chooses the default one and returns true.
+   * @param {MediaDeviceInfo[]} allDevices
+   */
+  showDevices(allDevices) {
+    const devices = allDevices.filter(({ kind, label }) => kind === this.#kind && label);
+    // A browser lists no device of a kind until the page may use it.
+    const isLost =
+      this.deviceId !== "" && devices.length > 0 && devices.every(({ deviceId }) => deviceId !== this.deviceId);
+    this.deviceId = isLost ? "" : this.deviceId;
+    const options = devices
+      .filter(({ deviceId }) => deviceId !== "default")
+      .map(({ label, deviceId }) => new Option(label, deviceId, false, deviceId === this.deviceId));
+    this.#select.replaceChildren(new Option("Default", ""), ...options);
+    return isLost;
+  }
 }

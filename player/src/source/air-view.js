@@ -3,6 +3,7 @@
 /** @import { CallPanel, PartyWorker } from "../call/panel.js" */
 
 import { getElement, setText } from "../dom.js";
+import { setTitle } from "../media/exposure.js";
 
 export class AirView {
   /** Whether the invite leads to a studio. Nobody else can put a caller on air. */
@@ -45,6 +46,7 @@ export class AirView {
     setText("air", this.isGuest && this.#panel.isConnected ? text : "");
     getElement("air", HTMLElement).className = this.#isOnAir ? "on" : "";
     getElement("privacy", HTMLElement).classList.toggle("guest", this.isGuest);
-    document.title = this.#isOnAir ? "● On air" : this.#title;
+    const title = this.#isOnAir ? "● On air" : this.#title;
+    setTitle(title, title);
   }
 }

@@ -112,18 +112,13 @@ export class GuestView {
     const [call, focused] = [this.#call, document.activeElement];
     const isConnected = call?.isConnected ?? false;
     const isOnAir = this.#air.startTimestampUs < Infinity;
-    // A shared screen or window may show this page.
-    const { track, kind } = this.#devices.video;
-    const isExposed =
-      this.#program.isRequested && kind === "screen" && track?.getSettings().displaySurface !== "browser";
-    document.body.classList.toggle("exposed", isExposed);
     getElement("guest", HTMLElement).dataset.air = isOnAir ? "on" : "off";
     setText("guest-name", this.#name);
     setText("guest-state", this.#describeState(isOnAir));
     setText("guest-notice", isConnected ? this.#playback.describeProblem(this.#stateName === "connected") : "");
     setText("put-on-air", this.#air.isRequested ? "Take off air" : "Put on air");
     setText("hang-up", isConnected ? "Hang up" : "Decline");
-    setShown("picture", this.#playback.hasPicture && (!isExposed || this.getAiredPicture() !== undefined));
+    setShown("picture", this.#playback.hasPicture);
     setShown("invite-form", !this.#name);
     setShown("revoke-link", this.#name !== "" && !call);
     setShown("admit", this.#stateName === "ringing");
