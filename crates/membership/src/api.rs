@@ -4,8 +4,8 @@ use std::sync::{Arc, Mutex, PoisonError, RwLock};
 use std::time::{Duration, SystemTime};
 
 use axum::extract::{DefaultBodyLimit, FromRequest, Request, State};
-use axum::http::HeaderValue;
 use axum::http::header::{AUTHORIZATION, CACHE_CONTROL};
+use axum::http::{HeaderMap, HeaderValue};
 use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Json, Router, middleware};
@@ -41,7 +41,7 @@ pub struct Service {
     /// The channel's members.
     pub members: Members,
     player_url: Url,
-    tokens: RwLock<Tokens>,
+    tokens: RwLock<Option<Tokens>>,
     permits: Arc<Semaphore>,
     counters: Mutex<Counters>,
 }
@@ -50,15 +50,35 @@ impl Service {
     /// Returns a service whose links open the player at `player_url`.
     pub fn new(members: Members, player_url: Url, tokens: Tokens) -> Self {
         let permits = Arc::new(Semaphore::new(MAX_REQUEST_COUNT as usize));
-        Self { members, player_url, tokens: tokens.into(), permits, counters: Mutex::default() }
+        Self { members, player_url, tokens: Some(tokens).into(), permits, counters: Mutex::default() }
     }
 
-    /// Replaces the accepted tokens.
-    pub fn set_tokens(&self, tokens: Tokens) {
+    /// Replaces the accepted tokens. With `None`, every request is told to try again.
+    pub fn set_tokens(&self, tokens: Option<Tokens>) {
         *self.tokens.write().unwrap_or_else(PoisonError::into_inner) = tokens;
     }
 
-    /// Returns the number of responses, by their error code or as `success`.
+    /// Returns whether any token is accepted.
+    pub fn has_tokens(&self) -> bool {
+        self.tokens.read().unwrap_or_else(PoisonError::into_inner).is_some()
+    }
+
+    pub(crate) fn check_token(&self, headers: &HeaderMap) -> Result<(), ApiError> {
+        let header = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()).unwrap_or_default();
+        match &*self.tokens.read().unwrap_or_else(PoisonError::into_inner) {
+            Some(tokens) if tokens.is_authorized(header) => Ok(()),
+            Some(_) => {
+                Err(ApiError::new(ErrorCode::Unauthorized, "the header Authorization needs a valid bearer token"))
+            }
+            None => Err(ApiError::new(ErrorCode::NoTokens, "the service's token file is unreadable or invalid")),
+        }
+    }
+
+    pub(crate) fn count_event(&self, reason: &'static str) {
+        self.counters.lock().unwrap_or_else(PoisonError::into_inner).increment(reason);
+    }
+
+    /// Returns the number of responses, by their error code or as `success`, and of evicted connections.
     pub fn get_counters(&self) -> Counters {
         self.counters.lock().unwrap_or_else(PoisonError::into_inner).clone()
     }
@@ -123,10 +143,7 @@ impl<T: DeserializeOwned> FromRequest<Arc<Service>> for Authorized<T> {
     type Rejection = ApiError;
 
     async fn from_request(request: Request, service: &Arc<Service>) -> Result<Self, ApiError> {
-        let header = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok()).unwrap_or_default();
-        if !service.tokens.read().unwrap_or_else(PoisonError::into_inner).is_authorized(header) {
-            return Err(ApiError::new(ErrorCode::Unauthorized, "the header Authorization needs a valid bearer token"));
-        }
+        service.check_token(request.headers())?;
         let body = tokio::time::timeout(BODY_TIMEOUT, Json::from_request(request, service)).await;
         let Json(body) =
             body.map_err(|_| ApiError::new(ErrorCode::RequestTimeout, "the body did not arrive in time"))??;
@@ -236,14 +253,14 @@ async fn get_description() -> Json<utoipa::openapi::OpenApi> {
 
 async fn finish_response(State(service): State<Arc<Service>>, mut response: Response) -> Response {
     let reason = response.extensions().get::<ErrorCode>().map_or("success", Into::into);
-    service.counters.lock().unwrap_or_else(PoisonError::into_inner).increment(reason);
+    service.count_event(reason);
     tracing::debug!(reason, "answered a request");
     response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
     response
 }
 
 /// Returns the routes of `service`.
-pub fn create_router(service: Arc<Service>) -> Router {
+pub(crate) fn create_router(service: Arc<Service>) -> Router {
     Router::new()
         .route("/v1/members/status", post(set_status))
         .route("/v1/members/link", post(get_link))

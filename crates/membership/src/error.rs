@@ -43,6 +43,8 @@ pub enum ErrorCode {
     CredentialRefused,
     /// A clock of the service, the roster or an administrator is wrong.
     ClockMismatch,
+    /// The service cannot read its tokens.
+    NoTokens,
 }
 
 impl ErrorCode {
@@ -56,9 +58,12 @@ impl ErrorCode {
             Self::RequestTimeout => StatusCode::REQUEST_TIMEOUT,
             Self::RequestTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Self::UnsupportedMediaType => StatusCode::UNSUPPORTED_MEDIA_TYPE,
-            Self::Unconfirmed | Self::Overloaded | Self::RosterFull | Self::CredentialRefused | Self::ClockMismatch => {
-                StatusCode::SERVICE_UNAVAILABLE
-            }
+            Self::Unconfirmed
+            | Self::Overloaded
+            | Self::RosterFull
+            | Self::CredentialRefused
+            | Self::ClockMismatch
+            | Self::NoTokens => StatusCode::SERVICE_UNAVAILABLE,
         }
     }
 }

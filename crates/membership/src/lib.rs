@@ -9,7 +9,7 @@ mod record;
 mod server;
 mod tokens;
 
-pub use self::api::{Service, create_router};
+pub use self::api::Service;
 pub use self::error::{ApiError, ErrorCode};
 pub use self::members::{Member, Members, Outcome};
 pub use self::record::{EventTime, Status};

@@ -19,7 +19,6 @@ pub enum TokenError {
 }
 
 /// Holds only hashes, so the time of a comparison reveals nothing about a token.
-#[derive(Default)]
 pub struct Tokens(BTreeSet<[u8; 32]>);
 
 fn hash_token(token: &str) -> [u8; 32] {

@@ -9,9 +9,8 @@ use anyhow::{Context as _, Result};
 use blindrelay_carrier::create_tls_config;
 use blindrelay_client::admin::{Admin, AdminError};
 use blindrelay_client::store::{StagedFile, read_text};
-use blindrelay_membership::{Members, Service, Tokens, create_router, serve_connections};
+use blindrelay_membership::{Members, Service, Tokens, serve_connections};
 use blindrelay_net::get_now;
-use blindrelay_net::process::raise_descriptor_limit;
 use blindrelay_proto::{Credential, Entropy, Role, Signed};
 use clap::{Args, Subcommand};
 use data_encoding::HEXLOWER;
@@ -20,6 +19,7 @@ use tracing::{info, warn};
 use url::Url;
 use zeroize::Zeroizing;
 
+use super::descriptors::count_client_descriptors;
 use super::metrics::{Health, MetricsServer, Sample};
 use super::tunnels::CertificateMonitor;
 use crate::commands::subscriber::parse_player_url;
@@ -97,7 +97,7 @@ impl MembershipCommand {
         let listener =
             TcpListener::bind(options.listen).await.with_context(|| format!("cannot listen on {}", options.listen))?;
         let metrics = MetricsServer::start(options.metrics)?;
-        raise_descriptor_limit()?;
+        let descriptor_count = count_client_descriptors()?;
         context.output.start_log_thread()?;
         info!(port = listener.local_addr()?.port(), "the membership service started");
 
@@ -105,7 +105,7 @@ impl MembershipCommand {
             certificate.as_ref().map(|monitor| create_tls_config(monitor.certificate.clone(), b"http/1.1"));
         let serve = async {
             let result = tokio::select! {
-                () = serve_connections(listener, tls_config.map(Arc::new), create_router(service.clone())) => Ok(()),
+                () = serve_connections(listener, tls_config.map(Arc::new), service.clone(), descriptor_count) => Ok(()),
                 () = follow_tokens(&service, &options.tokens) => Ok(()),
                 result = report_health(&service, &credential, certificate.as_ref(), &metrics) => result,
                 () = signals.wait_for_signal() => Ok(()),
@@ -133,7 +133,8 @@ fn load_tokens(path: &Path) -> Result<Tokens> {
         .map_err(|cause| failure!(InvalidInput, "the tokens in {path:?} are invalid: {cause}"))
 }
 
-/// While the file is invalid, no token is accepted, because the change may have been meant to withdraw one. It never returns.
+/// While the file is unreadable or invalid, no token is accepted, because the change may have been meant to withdraw one.
+/// The answer is then 503, so that the site repeats its request. It never returns.
 async fn follow_tokens(service: &Service, path: &Path) {
     let mut last_error = None;
     loop {
@@ -144,7 +145,7 @@ async fn follow_tokens(service: &Service, path: &Path) {
             warn!(error, "no token is accepted until the file is valid");
         }
         last_error = error;
-        service.set_tokens(result.unwrap_or_default());
+        service.set_tokens(result.ok());
     }
 }
 
@@ -158,6 +159,7 @@ async fn report_health(
     let (admin, mut health) = (service.members.admin(), Health::Starting);
     loop {
         let roster_health = match admin.read_gap_serial().await {
+            Ok(_) if !service.has_tokens() => Health::NoTokens,
             Ok(_) => Health::Serving,
             Err(error @ AdminError::Untrusted(_)) => return Err(error.into()),
             Err(_) => Health::Paused,

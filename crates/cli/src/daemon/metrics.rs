@@ -43,6 +43,8 @@ pub enum Health {
     Unregistered,
     /// The count of an enrolled relay's credential is used up, or another enrolled relay has its address.
     EnrollmentFull,
+    /// A membership service's token file is unreadable or invalid.
+    NoTokens,
     Unresponsive,
     /// A publisher, key distributor or membership service has no fresh view of the roster.
     Paused,

@@ -1,6 +1,7 @@
 //! `relay`, `roster`, `distributor` and `gateway`: the process around a node, with its signals, logs, metrics and stored manifest.
 
 mod acme;
+mod descriptors;
 pub mod distributor;
 mod enrollment;
 pub mod follower;

@@ -9,16 +9,14 @@ use anyhow::Result;
 use blindrelay_carrier::listener::Certificate;
 use blindrelay_carrier::{Carrier, Limits, SessionTable};
 use blindrelay_net::get_now;
-use blindrelay_net::process::raise_descriptor_limit;
 use tracing::{info, warn};
 
+use super::descriptors::count_client_descriptors;
 use super::metrics::{Health, Sample};
 use crate::expiry::format_time;
 use crate::failure::failure;
 
 const HTTPS_PORT: u16 = 443;
-/// The descriptors that remain for the metrics server and for files.
-const RESERVED_DESCRIPTOR_COUNT: usize = 128;
 
 /// Returns the address to listen on by default: port 443 on all interfaces.
 pub fn get_default_address() -> SocketAddr {
@@ -27,7 +25,7 @@ pub fn get_default_address() -> SocketAddr {
 
 /// Returns `limits`, with only as many sessions as the process can open if each has `session_descriptor_count`.
 pub fn fit_limits(limits: Limits, session_descriptor_count: usize) -> Result<Limits> {
-    let descriptor_count = raise_descriptor_limit()?.saturating_sub(RESERVED_DESCRIPTOR_COUNT);
+    let descriptor_count = count_client_descriptors()?;
     Ok(Limits {
         max_session_count: limits.max_session_count.min(descriptor_count / session_descriptor_count),
         ..limits

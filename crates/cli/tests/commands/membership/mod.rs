@@ -1,6 +1,7 @@
 //! `membership serve`, with real publishers and viewers.
 
 mod client;
+mod connections;
 mod interleavings;
 mod load;
 

@@ -1,0 +1,104 @@
+//! What other connections, a limit of open files and the token file do to a request with a valid token.
+
+use std::io::{Read, Write};
+use std::net::{Ipv4Addr, TcpStream};
+
+use serde_json::json;
+
+use super::client::{Instance, PLAYER_URL, TOKEN, get_headers, post_json, start_cluster};
+use crate::support::{Port, Process, TIMEOUT, Workspace, fetch_path, is_tool_missing, wait_until};
+
+/// It leaves the service 32 connections.
+const DESCRIPTOR_LIMIT: usize = 160;
+
+fn start_limited_service(workspace: &Workspace) -> Instance {
+    let (port, metrics_port) = (Port::reserve(), Port::reserve());
+    let mut command = workspace.create_command("prlimit", &format!("--nofile={DESCRIPTOR_LIMIT}"));
+    command.args([env!("CARGO_BIN_EXE_blindrelay"), "membership", "serve", "--link", PLAYER_URL]);
+    command.arg(format!("--listen=127.0.0.1:{}", port.number));
+    let process = Process::spawn(command.arg(format!("--metrics=127.0.0.1:{}", metrics_port.number)));
+    process.wait_for_stderr("the membership service started");
+    Instance { process, port, metrics_port }
+}
+
+fn connect_client(service: &Instance) -> TcpStream {
+    let stream = TcpStream::connect((Ipv4Addr::LOCALHOST, service.port.number)).unwrap();
+    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+    stream
+}
+
+#[test]
+fn request_without_a_token_ends_its_connection() {
+    let cluster = start_cluster(1);
+    let service = Instance::start(&cluster, "");
+    for (headers, expected_count) in [(String::new(), 1), (get_headers(), 2)] {
+        let (mut stream, mut responses) = (connect_client(&service), String::new());
+        let head = format!("GET /v1/openapi.json HTTP/1.1\r\nHost: members\r\n{headers}");
+        stream.write_all(format!("{head}\r\n{head}Connection: close\r\n\r\n").as_bytes()).unwrap();
+        stream.read_to_string(&mut responses).unwrap();
+        assert_eq!(responses.matches("HTTP/1.1 200").count(), expected_count, "{headers}");
+    }
+}
+
+#[test]
+fn connections_that_never_read_do_not_block_a_lapse() {
+    if is_tool_missing("prlimit") {
+        return;
+    }
+    let cluster = start_cluster(1);
+    let service = start_limited_service(&cluster);
+    // The responses exceed the sockets' buffers.
+    let requests = format!("GET /v1/openapi.json HTTP/1.1\r\nHost: members\r\n{}\r\n", get_headers()).repeat(2000);
+    let connect_stalled_client = |_| {
+        let mut stream = connect_client(&service);
+        stream.set_nonblocking(true).unwrap();
+        let _ = stream.write(requests.as_bytes());
+        stream
+    };
+    let _streams: Vec<_> = (0..40).map(connect_stalled_client).collect();
+    assert_eq!(service.set_status("ada", "lapsed", 100), "lapsed");
+    let get_metrics = || fetch_path(service.metrics_port.number, "/metrics").1;
+    wait_until(|| get_metrics().contains("connection_evicted"), get_metrics);
+}
+
+#[test]
+fn more_connections_than_descriptors_leave_the_tokens_readable() {
+    if is_tool_missing("prlimit") {
+        return;
+    }
+    let cluster = start_cluster(1);
+    let service = start_limited_service(&cluster);
+    let mut first_stream = connect_client(&service);
+    let body = json!({ "email": "ada@example.org", "status": "lapsed", "event_time": 100 }).to_string();
+    let head = format!("POST /v1/members/status HTTP/1.0\r\n{}Content-Length: {}\r\n\r\n", get_headers(), body.len());
+    first_stream.write_all(head.as_bytes()).unwrap();
+    let idle_streams: Vec<_> = (0..DESCRIPTOR_LIMIT - 20).map(|_| connect_client(&service)).collect();
+    assert_eq!((&idle_streams[0]).read(&mut [0]).unwrap(), 0, "the oldest connection without a token is closed");
+
+    first_stream.write_all(body.as_bytes()).unwrap();
+    let mut response = String::new();
+    first_stream.read_to_string(&mut response).unwrap();
+    assert!(response.starts_with("HTTP/1.0 200"), "{response}");
+    assert!(!service.process.get_stderr().contains("no token is accepted"), "{}", service.process.get_stderr());
+}
+
+#[test]
+fn unusable_token_file_asks_for_a_repeat() {
+    let cluster = start_cluster(1);
+    let service = Instance::start(&cluster, "");
+    let request = json!({ "email": "ada@example.org", "status": "lapsed", "event_time": 100 });
+    let post_lapse = || post_json(service.port.number, "status", &request).unwrap();
+    let get_health = || fetch_path(service.metrics_port.number, "/health");
+    for contents in [None, Some("")] {
+        match contents {
+            Some(contents) => cluster.write_file("membership.tokens", contents),
+            None => std::fs::remove_file(cluster.get_path("membership.tokens")).unwrap(),
+        }
+        wait_until(|| post_lapse().0 != 200, || service.process.get_stderr());
+        let (status, body) = post_lapse();
+        assert_eq!((status, &body["code"]), (503, &json!("no_tokens")));
+        wait_until(|| get_health().1.contains("no_tokens"), || get_health().1);
+        cluster.write_file("membership.tokens", TOKEN);
+        wait_until(|| post_lapse().0 == 200 && get_health().0 == 200, || service.process.get_stderr());
+    }
+}
