@@ -13,6 +13,7 @@ mod logger;
 #[doc(hidden)]
 pub mod media;
 mod output;
+mod receipt;
 mod standard_error;
 
 use std::io::{self, Write};

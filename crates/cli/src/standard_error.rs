@@ -3,37 +3,31 @@
 
 use std::collections::VecDeque;
 use std::io::{self, Write};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use blindrelay_net::Blocking;
 use indicatif::ProgressBar;
 
-/// Beyond this many unwritten lines, the oldest are dropped and counted.
+use crate::receipt::{Receipt, issue_receipts};
+
+/// Beyond this many unwritten lines, the oldest are dropped and counted, those with a receipt last.
 const MAX_LINE_COUNT: usize = 1024;
 /// How long the exit waits for a reader of the remaining lines.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 
 struct Queue {
     has_thread: bool,
-    /// Each with whether it is from [`write_payload_line`].
-    lines: VecDeque<(Vec<u8>, bool)>,
+    lines: VecDeque<(Vec<u8>, Option<Receipt>)>,
     dropped_count: u64,
-    /// The payload lines that are queued, being written or dropped.
-    unwritten_payload_count: usize,
     /// The next text of the status line. An empty one erases it.
     status: Option<String>,
     is_writing: bool,
 }
 
-static QUEUE: Mutex<Queue> = Mutex::new(Queue {
-    has_thread: false,
-    lines: VecDeque::new(),
-    dropped_count: 0,
-    unwritten_payload_count: 0,
-    status: None,
-    is_writing: false,
-});
+static QUEUE: Mutex<Queue> =
+    Mutex::new(Queue { has_thread: false, lines: VecDeque::new(), dropped_count: 0, status: None, is_writing: false });
 static QUEUE_CHANGED: Condvar = Condvar::new();
 
 impl Queue {
@@ -58,34 +52,26 @@ pub fn start_thread(format_drop_notice: impl Fn(u64) -> Vec<u8> + Send + 'static
 
 /// Writes `line`, which includes its line break.
 pub fn write_line(line: Vec<u8>) {
-    queue_line(line, false);
+    queue_line(line, None);
 }
 
-/// Writes a `line` that is received data, whose loss [`count_lost_payload_lines`] reports.
-pub fn write_payload_line(line: Vec<u8>) {
-    queue_line(line, true);
+/// Writes a `line` that is received data, and issues its `receipt` if that succeeds.
+pub fn write_payload_line(line: Vec<u8>, receipt: Receipt) {
+    queue_line(line, Some(receipt));
 }
 
-/// Returns how many payload lines were dropped, or are still unwritten after a [`flush`].
-pub fn count_lost_payload_lines() -> usize {
-    if lock_queue().unwritten_payload_count > 0 {
-        flush();
-    }
-    lock_queue().unwritten_payload_count
-}
-
-fn queue_line(line: Vec<u8>, is_payload: bool) {
+fn queue_line(line: Vec<u8>, receipt: Option<Receipt>) {
     let mut queue = lock_queue();
     if !queue.has_thread {
         drop(queue);
-        return write_blocking(&line);
+        return write_blocking(&line, receipt);
     }
     if queue.lines.len() == MAX_LINE_COUNT {
-        queue.lines.pop_front();
+        let index = queue.lines.iter().position(|(_, receipt)| receipt.is_none());
+        queue.lines.remove(index.unwrap_or(0));
         queue.dropped_count += 1;
     }
-    queue.lines.push_back((line, is_payload));
-    queue.unwritten_payload_count += usize::from(is_payload);
+    queue.lines.push_back((line, receipt));
     drop(queue);
     QUEUE_CHANGED.notify_all();
 }
@@ -103,8 +89,12 @@ pub fn flush() {
 }
 
 /// A closed standard error must not end a command.
-fn write_blocking(line: &[u8]) {
-    let _ = Blocking(io::stderr()).write_all(line);
+fn write_blocking(line: &[u8], receipt: Option<Receipt>) {
+    // A full disk can take a part of a line, which would corrupt the next one.
+    static HAS_FAILED: AtomicBool = AtomicBool::new(false);
+    let separator: &[u8] = if HAS_FAILED.load(Ordering::Relaxed) { b"\n" } else { b"" };
+    let result = [separator, line].into_iter().try_for_each(|bytes| Blocking(io::stderr()).write_all(bytes));
+    HAS_FAILED.store(issue_receipts(result, receipt).is_err(), Ordering::Relaxed);
 }
 
 fn run_writer(format_drop_notice: impl Fn(u64) -> Vec<u8>) {
@@ -115,7 +105,7 @@ fn run_writer(format_drop_notice: impl Fn(u64) -> Vec<u8>) {
         let status = queue.status.take();
         let line = match std::mem::take(&mut queue.dropped_count) {
             0 => queue.lines.pop_front(),
-            line_count => Some((format_drop_notice(line_count), false)),
+            line_count => Some((format_drop_notice(line_count), None)),
         };
         queue.is_writing = true;
         drop(queue);
@@ -125,9 +115,8 @@ fn run_writer(format_drop_notice: impl Fn(u64) -> Vec<u8>) {
             Some(text) => spinner.set_message(text),
             None => {}
         }
-        if let Some((line, is_payload)) = line {
-            spinner.suspend(|| write_blocking(&line));
-            lock_queue().unwritten_payload_count -= usize::from(is_payload);
+        if let Some((line, receipt)) = line {
+            spinner.suspend(|| write_blocking(&line, receipt));
         }
         lock_queue().is_writing = false;
         QUEUE_CHANGED.notify_all();

@@ -40,7 +40,8 @@ pub use node::{
     ViewerEnd, ViewerEvent, ViewerState,
 };
 pub use sdk::{
-    Call, CallChat, CallHandle, CallOptions, ChatUpdate, DeliveryError, Error, NetworkOptions, Publisher, Viewer,
+    Call, CallChat, CallHandle, CallOptions, ChatUpdate, DeliveryError, Error, FrameReceipt, NetworkOptions, Publisher,
+    Viewer,
 };
 pub use zeroize::Zeroizing;
 

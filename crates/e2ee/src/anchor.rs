@@ -45,6 +45,13 @@ impl Anchor {
         self.bound_age(now, timestamp_ms) <= self.window.as_secs_f64()
     }
 
+    /// Returns when `timestamp_ms` leaves the window, or `now` if it has.
+    pub fn get_expiry(&self, now: Instant, timestamp_ms: u64) -> Instant {
+        let window_s = self.window.as_secs_f64();
+        let remaining_s = (window_s - self.bound_age(now, timestamp_ms)).clamp(0.0, window_s);
+        now + Duration::from_secs_f64(remaining_s * MIN_CLOCK_RATE)
+    }
+
     /// Returns whether the bound on the age of `timestamp_ms` calls for a challenge.
     pub fn is_bound_loose(&self, now: Instant, timestamp_ms: u64) -> bool {
         !(0.0..=self.challenge_age.as_secs_f64()).contains(&self.bound_age(now, timestamp_ms))

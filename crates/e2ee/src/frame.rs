@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::hash::{Hash, Hasher};
 
 use blindrelay_proto::bundle::{MAX_FRAME_LENGTH, MAX_LAYER_COUNT};
-use blindrelay_proto::{Incarnation, Track};
+use blindrelay_proto::{Incarnation, Instant, Track};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -152,6 +152,8 @@ pub struct ReceivedFrame {
     pub timestamp_ms: u64,
     /// Whether it is one of a call's reliable frames, which count as delivered once the application has read them.
     pub is_reliable: bool,
+    /// Until when it is known to be within the window of 10 s, or of 2 s in a call. A reliable frame never expires.
+    pub expiry: Instant,
 }
 
 /// Why a frame was not sealed.

@@ -220,6 +220,7 @@ impl FrameOpener {
             rendition: header.layer,
             position: Position::new(self.incarnation, counter),
             timestamp_ms: header.timestamp_ms,
+            expiry: self.anchor.get_expiry(now, header.timestamp_ms),
         })
     }
 
@@ -247,6 +248,7 @@ impl FrameOpener {
             rendition: 0,
             position: Position::new(self.incarnation, counter),
             timestamp_ms: header.timestamp_ms,
+            expiry: self.anchor.get_expiry(now, header.timestamp_ms) - age,
         };
         Ok((first_counter..=counter).zip(frames).map(create_frame).collect())
     }

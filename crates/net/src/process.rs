@@ -80,6 +80,19 @@ pub fn kill_on_parent_death(command: &mut std::process::Command) -> &mut std::pr
     command
 }
 
+/// Makes the child of `command` the parent of its orphaned descendants. Has no effect outside Linux.
+pub fn make_subreaper(command: &mut std::process::Command) -> &mut std::process::Command {
+    #[cfg(target_os = "linux")]
+    {
+        // SAFETY: this option takes no pointer.
+        let set_option =
+            || check_result(unsafe { libc::prctl(libc::PR_SET_CHILD_SUBREAPER, 1 as libc::c_ulong) }).map(drop);
+        // SAFETY: the closure makes only an async-signal-safe system call and does not allocate.
+        unsafe { std::os::unix::process::CommandExt::pre_exec(command, set_option) };
+    }
+    command
+}
+
 /// The resources that a process has used.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Usage {

@@ -5,8 +5,9 @@
 use std::time::Duration;
 
 use blindrelay_client::node::audience::MAX_TEXT_CHARACTERS;
-use fasrt::vtt::cue::{CueParser, CueToken};
 use fasrt::vtt::{Block, Parser};
+
+use super::cue_text::convert_to_plain_text;
 
 const TIMING_ARROW: &str = "-->";
 /// A block with more bytes is refused. Markup can make a valid cue much longer than its text.
@@ -47,10 +48,17 @@ impl CueReader {
     /// Takes the next `line`, without its line break. Returns the cue that it ends, or the error of that block.
     pub fn push_line(&mut self, line: &str) -> Result<Option<Cue>, CueError> {
         self.line_count += 1;
-        let line = line.trim_start_matches('\u{feff}').trim();
+        let line = line.trim_start_matches('\u{feff}');
+        // Only an empty line ends a cue. A line of white space is an empty row of its text, and ends any other block.
+        let is_empty_row = self.has_timing_line && !line.is_empty() && line.trim().is_empty();
+        let line = line.trim();
         let is_timing_line = line.contains(TIMING_ARROW);
-        let ends_block = line.is_empty() || (is_timing_line && self.has_timing_line);
-        let result = if ends_block { self.finish_block() } else { Ok(None) };
+        let is_next_header = line.split_whitespace().next() == Some("WEBVTT") && self.block.ends_with("\n\n");
+        let ends_cue = self.has_timing_line && (is_timing_line || is_next_header);
+        if ends_cue {
+            self.remove_following_blocks();
+        }
+        let result = if ends_cue || (line.is_empty() && !is_empty_row) { self.finish_block() } else { Ok(None) };
         if self.block.is_empty() || is_timing_line {
             (self.block_line_number, self.has_timing_line) = (self.line_count, is_timing_line);
         }
@@ -58,13 +66,37 @@ impl CueReader {
         if is_timing_line {
             self.block.clear();
         }
-        if !line.is_empty() && self.block.len() <= MAX_BLOCK_LENGTH {
+        if (!line.is_empty() || is_empty_row) && self.block.len() <= MAX_BLOCK_LENGTH {
             self.block.extend([line, "\n"]);
         }
         result
     }
 
-    fn finish_block(&mut self) -> Result<Option<Cue>, CueError> {
+    /// Returns whether a cue has a timing line and text, and waits for its end.
+    pub fn has_open_cue(&self) -> bool {
+        self.has_timing_line && self.block.lines().skip(1).any(|line| !line.is_empty())
+    }
+
+    /// Takes the end of a pipe's writer, which may end a block, but is no line.
+    pub fn push_boundary(&mut self) -> Result<Option<Cue>, CueError> {
+        let result = self.push_line(" ");
+        self.line_count -= 1;
+        result
+    }
+
+    /// A cue that no empty line has ended may be from a file whose blank lines have white space. Its comments and the next
+    /// cue's identifier then follow such lines.
+    fn remove_following_blocks(&mut self) {
+        let has_text = |length: &usize| self.block[..*length].trim_end().contains('\n');
+        let comment_start = ["\n\nNOTE ", "\n\nNOTE\n"].iter().filter_map(|start| self.block.find(start)).min();
+        let identifier_start = self.block.rfind("\n\n").filter(|index| self.block[index + 2..].lines().count() == 1);
+        if let Some(length) = comment_start.or(identifier_start).filter(has_text) {
+            self.block.truncate(length);
+        }
+    }
+
+    /// Ends the current block, as an empty line would.
+    pub fn finish_block(&mut self) -> Result<Option<Cue>, CueError> {
         let block = std::mem::take(&mut self.block);
         let create_error = |cause: String| CueError { line_number: self.block_line_number, cause };
         let first_line = block.lines().next().unwrap_or_default();
@@ -74,7 +106,7 @@ impl CueReader {
                 Some(_) => Err(create_error("this text belongs to no cue; a blank line ends a cue".to_owned())),
             };
         }
-        let file = format!("WEBVTT\n\n{block}");
+        let file = format!("WEBVTT\n\n{first_line}\n");
         let Some(Ok(Block::Cue(cue))) = Parser::new(&file).next() else {
             return Err(create_error("expected WebVTT times such as `00:01:02.500 --> 00:01:05.000`".to_owned()));
         };
@@ -83,13 +115,7 @@ impl CueReader {
             return Err(create_error(format!("a time of the cue exceeds {MAX_HOURS} hours")));
         }
         let [start, end] = timestamps.map(|timestamp| timestamp.to_duration());
-        let mut text = String::new();
-        for token in CueParser::new(cue.body()) {
-            if let CueToken::Text(part) = token {
-                text.push_str(part.normalize());
-            }
-        }
-        let text = text.trim().to_owned();
+        let text = convert_to_plain_text(&block[first_line.len()..]);
         if text.chars().count() > MAX_TEXT_CHARACTERS || block.len() > MAX_BLOCK_LENGTH {
             return Err(create_error(format!("the cue has more than {MAX_TEXT_CHARACTERS} characters; split it")));
         }
@@ -128,6 +154,15 @@ mod tests {
         for line_break in ["\n", "\r\n", "\r", " \n"] {
             assert_eq!(parse_cues(&FILE.replace('\n', line_break)).unwrap(), expected, "line_break = {line_break:?}");
         }
+    }
+
+    #[test]
+    fn line_of_white_space_is_part_of_its_cue() {
+        let file = "WEBVTT\n\n00:01.000 --> 00:02.000\n \nGood evening\n\n\
+            00:02.000 --> 00:03.000\nThe motion has\n\u{a0}\nnot passed\n\n\
+            00:03.000 --> 00:04.000\nThanks\n \nNOTE a comment\n \nlast\n00:04.000 --> 00:05.000\n\t\nNOTE THAT";
+        let texts = Vec::from_iter(parse_cues(file).unwrap().into_iter().map(|cue| cue.text));
+        assert_eq!(texts, ["Good evening", "The motion has\nnot passed", "Thanks", "NOTE THAT"]);
     }
 
     #[test]

@@ -12,7 +12,8 @@ use blindrelay_client::discovery::survey_line_relays;
 use blindrelay_client::node::{CallEnd, CallEvent, CallState};
 use blindrelay_client::store::{CredentialFile, InviteList};
 use blindrelay_client::{
-    AnswerMode, Call, CallId, Error, Interface, OutgoingFrame, RelayBudget, SessionEnd, TransferProgress, is_chat_frame,
+    AnswerMode, Call, CallId, Error, FrameReceipt, Interface, OutgoingFrame, RelayBudget, SessionEnd, TransferProgress,
+    is_chat_frame,
 };
 use blindrelay_proto::{Invite, InviteId, StreamId};
 use clap::{Args, Subcommand};
@@ -20,7 +21,8 @@ use serde_json::json;
 use tokio::sync::{mpsc, watch};
 
 use super::MEDIA_HELP;
-use super::answer::{AnswerChoice, discard_typed_input, read_answers, show_question};
+use super::answer::{AnswerChoice, show_question};
+use super::call_lines::{Answer, CallLines, Recipient};
 use super::chat::{ChatOptions, ChatSession};
 use super::session::{Client, RINGING_STATE_NAME, SessionOptions, State, UnconfirmedFrames, Update, run_session};
 use super::sink::{Sink, SinkOptions};
@@ -125,6 +127,7 @@ impl CallOptions {
 struct Party {
     call: Call,
     chat: ChatSession,
+    lines: CallLines,
     output: Output,
     /// A listener's invites, or `None` for a source.
     invites: Option<RefCell<InviteList>>,
@@ -168,17 +171,14 @@ impl CallCommand {
                         reporter_options.credential.display()
                     ));
                 }
-                let (answer_mode, answers) = match answer
-                    .unwrap_or_else(|| AnswerChoice::detect(context.output.is_json, media.source.is_standard_input()))
-                {
-                    AnswerChoice::Ask => (AnswerMode::Manual, Some(read_answers()?)),
-                    AnswerChoice::Automatic => (AnswerMode::Automatic, None),
-                };
+                let detect_answer = || AnswerChoice::detect(context.output.is_json, media.source.is_standard_input());
+                let asks = answer.unwrap_or_else(detect_answer) == AnswerChoice::Ask;
+                let (lines, answers) = CallLines::start(context.output, asks, chat.create_line_sender())?;
                 let entries = invites.entries.values().cloned();
-                options.answer_mode = answer_mode;
+                options.answer_mode = if asks { AnswerMode::Manual } else { AnswerMode::Automatic };
                 options.waits_for_recovery = source.mode == InputMode::File;
                 let call = Call::listen_with_options(credential.signer, trust, entries, &options)?;
-                let party = Party::new(call, chat, context.output, Some(invites));
+                let party = Party::new(call, chat, lines, context.output, Some(invites));
                 let session = party.run_session(&media.session, Some(source), sink);
                 let mut session = pin!(context.run_storing_manifests(&manifest, || party.call.get_trust(), session));
                 let guard = async {
@@ -202,8 +202,9 @@ impl CallCommand {
                 context.check_access("the invite", invite.organization, &invite.pass, &invite.bootstrap)?;
                 let mut options = media.get_client_options();
                 options.waits_for_recovery = source.mode == InputMode::File;
+                let (lines, _) = CallLines::start(context.output, false, chat.create_line_sender())?;
                 let call = Call::dial_with_options(invite, &options)?;
-                Party::new(call, chat, context.output, None)
+                Party::new(call, chat, lines, context.output, None)
                     .run_session(&media.session, has_media.then_some(source), sink)
                     .await
             }
@@ -243,10 +244,11 @@ fn warn_of_relay_limit(output: Output, max_count: usize) {
 }
 
 impl Party {
-    fn new(call: Call, chat: ChatSession, output: Output, invites: Option<InviteList>) -> Self {
+    fn new(call: Call, chat: ChatSession, lines: CallLines, output: Output, invites: Option<InviteList>) -> Self {
         Self {
             call,
             chat,
+            lines,
             output,
             invites: invites.map(RefCell::new),
             incoming_call: Cell::new(None),
@@ -290,10 +292,12 @@ impl Party {
     }
 
     /// Applies each answer to the call that rings. An answer that was typed earlier applies to no later call.
-    async fn follow_answers(&self, answers: Option<mpsc::Receiver<bool>>) -> Result<()> {
+    async fn follow_answers(&self, answers: Option<mpsc::Receiver<Answer>>) -> Result<()> {
         let Some(mut answers) = answers else { return pending().await };
-        while let Some(is_accepted) = answers.recv().await {
-            if let Some(handle) = self.ringing_call.take().map(|call| self.call.get_handle(call)) {
+        while let Some((call, is_accepted)) = answers.recv().await {
+            if self.ringing_call.get() == Some(call) {
+                self.ringing_call.set(None);
+                let handle = self.call.get_handle(call);
                 // This fails only if the client has ended, which the session reports.
                 let _ = if is_accepted { handle.accept().await } else { handle.hang_up().await };
             }
@@ -367,7 +371,7 @@ impl Party {
             CallState::Ringing { invite, .. } if is_listener => {
                 let question = format!("{} is calling; accept? Type y or n, and Enter", self.describe_party(invite));
                 if self.ringing_call.replace(self.incoming_call.get()) != self.incoming_call.get() {
-                    discard_typed_input();
+                    self.lines.set_recipient(self.incoming_call.get().map_or(Recipient::Nobody, Recipient::Prompt));
                     show_question(&question);
                 }
                 State::new(RINGING_STATE_NAME, question)
@@ -386,6 +390,17 @@ impl Party {
             CallState::Ended(reason) => State::ended(reason, classify_end(reason, is_listener)),
             state => State::new("unknown", format!("{state:?}")),
         }
+    }
+
+    fn start_chat(&self) {
+        if let Some(chat) = self.chat.start_chat(self.call.get_connected_handle()) {
+            self.lines.set_recipient(Recipient::Chat(chat));
+        }
+    }
+
+    async fn close_chat(&self) {
+        self.lines.set_recipient(Recipient::Nobody);
+        self.chat.close_chat().await;
     }
 
     fn report_busy_caller(&self, invite: InviteId) {
@@ -437,24 +452,27 @@ impl Client for Party {
 
     async fn next_update(&self) -> Option<Update> {
         loop {
-            match self.call.next_event().await? {
+            let (event, receipt) = self.call.next_event_with_receipt().await?;
+            match event {
                 CallEvent::State(state) => {
                     self.is_connected.send_replace(matches!(state, CallState::Connected { .. }));
                     match state {
-                        CallState::Connected { .. } => self.chat.start_chat(self.call.get_connected_handle()),
-                        CallState::Ended(_) => self.chat.close_chat().await,
+                        CallState::Connected { .. } => self.start_chat(),
+                        CallState::Ended(_) => self.close_chat().await,
                         _ => {}
                     }
                     return Some(Update::State(self.describe_state(state)));
                 }
                 CallEvent::TransferFrame { frame, .. } if is_chat_frame(&frame) => {
+                    // The chat confirms each text and file itself.
+                    receipt.into_iter().for_each(FrameReceipt::confirm);
                     if let Some(chat) = self.chat.get_chat() {
                         chat.handle_frame(frame).await;
                     }
                 }
                 CallEvent::Frame(received) | CallEvent::TransferFrame { frame: received, .. } => {
                     self.has_reliable_output.update(|has_output| has_output || received.is_reliable);
-                    return Some(Update::Frame(received));
+                    return Some(Update::Frame(received, receipt.map(Into::into)));
                 }
                 CallEvent::Gap { frame_count } => return Some(Update::Gap { frame_count }),
                 CallEvent::KeyframeRequested => return Some(Update::KeyframeRequested),
@@ -466,7 +484,7 @@ impl Client for Party {
                 CallEvent::Redialed { call } => {
                     self.incoming_call.set(Some(call));
                     self.is_output_interrupted.set(self.has_reliable_output.get());
-                    self.chat.close_chat().await;
+                    self.close_chat().await;
                     self.output.print_notice(
                         json!({ "event": "redialed" }),
                         "redialed: the reporter has lost the call, so this is a new one",
@@ -504,9 +522,13 @@ impl Client for Party {
         let _ = self.call.hang_up().await;
     }
 
+    async fn request_keyframe(&self) {
+        // This fails only if the client has ended, which the session reports.
+        let _ = self.call.request_keyframe().await;
+    }
+
     async fn has_call_ended(&self) -> bool {
-        let Some(call) = self.connected_call.get().flatten() else { return false };
-        self.call.get_handle(call).has_ended().await
+        self.connected_call.get().is_some() && self.call.get_connected_handle().has_ended().await
     }
 
     async fn wait_for_delivery(&self) {

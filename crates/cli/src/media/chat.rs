@@ -5,6 +5,8 @@ use std::future::pending;
 use std::io::ErrorKind;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -16,13 +18,14 @@ use clap::Args;
 use serde_json::json;
 use tokio::sync::{mpsc, watch};
 
-use super::line_input::{check_line_input, spawn_tagged_line_reader};
+use super::line_input::check_line_input;
 use crate::failure::failure;
 use crate::output::{Output, format_count};
-use crate::standard_error::{count_lost_payload_lines, write_payload_line};
+use crate::receipt::Receipt;
+use crate::standard_error;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
-/// As long as a file waits for a receipt.
+/// How long a line waits for its confirmation, and a received text for its write: as long as a file waits for a receipt.
 const LINE_TIMEOUT: Duration = Duration::from_secs(20);
 /// The lines that await their confirmation at once. A chat allows twice as many texts.
 const MAX_UNCONFIRMED_LINE_COUNT: usize = 128;
@@ -52,6 +55,31 @@ impl ChatOptions {
     }
 }
 
+/// A line of `--text-input` and its chat, or why it has none.
+type QueuedLine = Result<(CallChat, String), &'static str>;
+
+/// Passes the lines of `--text-input` to a [`ChatSession`].
+pub struct LineSender {
+    lines: mpsc::UnboundedSender<QueuedLine>,
+    pending_count: watch::Sender<usize>,
+}
+
+impl LineSender {
+    pub fn send_line(&self, chat: &CallChat, text: &str) {
+        self.queue_line(Ok((chat.clone(), text.to_owned())));
+    }
+
+    /// Counts a line as failed because of `cause`.
+    pub fn reject_line(&self, cause: &'static str) {
+        self.queue_line(Err(cause));
+    }
+
+    fn queue_line(&self, line: QueuedLine) {
+        self.pending_count.send_modify(|count| *count += 1);
+        let _ = self.lines.send(line);
+    }
+}
+
 /// The chats of a command's calls.
 pub struct ChatSession {
     options: ChatOptions,
@@ -60,10 +88,15 @@ pub struct ChatSession {
     current: watch::Sender<Option<CallChat>>,
     /// The first text or file of the flags that is not confirmed, and why.
     failure: RefCell<Option<String>>,
+    /// Whether the texts and files of the flags are under way, or are about to be because the first call is connected.
     is_sending_items: watch::Sender<bool>,
+    has_had_chat: Cell<bool>,
     /// The lines of `--text-input` that were read: those in progress, and those that have failed.
     pending_line_count: watch::Sender<usize>,
     failed_line_count: Cell<usize>,
+    lines: Cell<Option<mpsc::UnboundedReceiver<QueuedLine>>>,
+    /// The received texts that standard error has not taken.
+    unwritten_text_count: Arc<AtomicUsize>,
 }
 
 impl ChatSession {
@@ -87,6 +120,9 @@ impl ChatSession {
             is_sending_items: watch::Sender::new(false),
             pending_line_count: watch::Sender::new(0),
             failed_line_count: Cell::new(0),
+            has_had_chat: Cell::new(false),
+            lines: Cell::new(None),
+            unwritten_text_count: Arc::default(),
         })
     }
 
@@ -94,16 +130,31 @@ impl ChatSession {
         self.current.borrow().clone()
     }
 
-    /// Starts the chat of `call`, unless that has one.
-    pub fn start_chat(&self, call: CallHandle) {
-        if self.get_chat().is_none() {
-            let (output, mut next_progress_time) = (self.output, Instant::now());
-            let handle_update = move |update| print_update(output, update, &mut next_progress_time);
-            match CallChat::start(call, self.options.save_files.clone(), handle_update) {
-                Ok(chat) => drop(self.current.send_replace(Some(chat))),
-                Err(error) => output.print_warning(format_args!("this call has no text or files: {error}")),
-            }
+    /// Returns the path of `--text-input`, and the sender of the lines that [`send_lines`](Self::send_lines) sends.
+    pub fn create_line_sender(&self) -> Option<(PathBuf, LineSender)> {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        self.lines.set(Some(receiver));
+        let path = self.options.text_input.clone()?;
+        Some((path, LineSender { lines: sender, pending_count: self.pending_line_count.clone() }))
+    }
+
+    /// Starts and returns the chat of `call`, unless that has one.
+    pub fn start_chat(&self, call: CallHandle) -> Option<CallChat> {
+        if self.get_chat().is_some() {
+            return None;
         }
+        let (output, mut next_progress_time) = (self.output, Instant::now());
+        let handle_update = move |update| print_update(output, update, &mut next_progress_time);
+        let unwritten_count = self.unwritten_text_count.clone();
+        let write_text = move |text| print_text(output, text, unwritten_count.clone());
+        let chat = CallChat::start_with_text_writer(call, self.options.save_files.clone(), handle_update, write_text)
+            .inspect_err(|error| output.print_warning(format_args!("this call has no text or files: {error}")))
+            .ok()?;
+        if !self.has_had_chat.replace(true) {
+            self.is_sending_items.send_replace(true);
+        }
+        self.current.send_replace(Some(chat.clone()));
+        Some(chat)
     }
 
     pub async fn close_chat(&self) {
@@ -117,7 +168,6 @@ impl ChatSession {
     pub async fn send_items(&self, outage: impl Future<Output = ()>) {
         let chat = self.current.subscribe().wait_for(Option::is_some).await.ok().and_then(|chat| chat.clone());
         let Some(chat) = chat else { return };
-        self.is_sending_items.send_replace(true);
         let send_all = async {
             for text in &self.options.send_text {
                 self.report_delivery("the text", chat.send_text(text).await)?;
@@ -136,25 +186,13 @@ impl ChatSession {
 
     /// Sends the lines of `--text-input`. It never returns.
     pub async fn send_lines(&self) {
-        let Some(path) = self.options.text_input.clone() else { return pending().await };
-        let (line_sender, mut lines) = mpsc::unbounded_channel();
-        let (current, output, pending_count) = (self.current.subscribe(), self.output, self.pending_line_count.clone());
-        // A line belongs to the call during which its first byte was read, and never to a later one.
-        let get_chat = move || current.borrow().clone();
-        spawn_tagged_line_reader(output, "--text-input", path, get_chat, move |chat, line| {
-            if !line.is_empty() {
-                pending_count.send_modify(|count| *count += 1);
-                let _ = line_sender.send((line, chat));
-            }
-        });
+        let Some(mut lines) = self.lines.take() else { return pending().await };
         let (delivery_sender, mut deliveries) = mpsc::channel(MAX_UNCONFIRMED_LINE_COUNT);
         let queue_lines = async {
-            while let Some((line, chat)) = lines.recv().await {
-                match chat {
-                    Some(chat) => drop(delivery_sender.send(chat.queue_text(line).await).await),
-                    None => {
-                        self.settle_line(Err("a line of --text-input was dropped, because no call is connected".into()))
-                    }
+            while let Some(line) = lines.recv().await {
+                match line {
+                    Ok((chat, text)) => drop(delivery_sender.send(chat.queue_text(text).await).await),
+                    Err(cause) => self.settle_line(Err(format!("a line of --text-input was dropped, because {cause}"))),
                 }
             }
         };
@@ -195,9 +233,12 @@ impl ChatSession {
 
     /// Fails unless all texts and files of the flags, and all lines that were read, are confirmed, and all received texts are printed.
     pub fn check_delivery(&self) -> Result<()> {
-        if let count @ 1.. = count_lost_payload_lines() {
+        if self.unwritten_text_count.load(Ordering::SeqCst) > 0 {
+            standard_error::flush();
+        }
+        if let count @ 1.. = self.unwritten_text_count.load(Ordering::SeqCst) {
             let texts = format_count(count, "received text");
-            return Err(failure!(Unavailable, "standard error was not read, and has lost {texts}"));
+            return Err(failure!(Unavailable, "standard error was not read or not writable, and has lost {texts}"));
         }
         self.failure.take().map_or(Ok(()), |message| Err(failure!(Unavailable, "{message}")))?;
         match self.failed_line_count.get() + *self.pending_line_count.borrow() {
@@ -226,11 +267,17 @@ fn prepare_directory(directory: &Path) -> Result<()> {
     }
 }
 
+/// Prints a received `text`, and returns a future of whether that has succeeded within `LINE_TIMEOUT`.
+fn print_text(output: Output, text: String, unwritten_count: Arc<AtomicUsize>) -> impl Future<Output = bool> + use<> {
+    unwritten_count.fetch_add(1, Ordering::SeqCst);
+    let (receipt, is_written) = Receipt::create_with_future(move || _ = unwritten_count.fetch_sub(1, Ordering::SeqCst));
+    let line = output.format_notice(json!({ "event": "text", "text": text }), format_args!("text: {text}"));
+    standard_error::write_payload_line(line, receipt);
+    async { tokio::time::timeout(LINE_TIMEOUT, is_written).await == Ok(true) }
+}
+
 fn print_update(output: Output, update: ChatUpdate, next_progress_time: &mut Instant) {
     match update {
-        ChatUpdate::Text(text) => write_payload_line(
-            output.format_notice(json!({ "event": "text", "text": text }), format_args!("text: {text}")),
-        ),
         ChatUpdate::Progress { name, is_incoming, position, length } if Instant::now() >= *next_progress_time => {
             *next_progress_time = Instant::now() + PROGRESS_INTERVAL;
             output.print_notice(

@@ -3,6 +3,7 @@
 mod answer;
 mod audience;
 pub(crate) mod call;
+mod call_lines;
 pub(crate) mod carrier;
 mod chat;
 mod distributor_warnings;

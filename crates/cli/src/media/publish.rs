@@ -128,7 +128,7 @@ impl Client for PublishClient {
             PublisherEvent::Bitrate { bits_per_second } => Update::Bitrate { bits_per_second },
             PublisherEvent::Carrier(event) => Update::Carrier(event),
             PublisherEvent::QuestionArrived => {
-                self.audience.moderator.print_questions(&self.publisher).await;
+                self.audience.moderator.handle_question_arrival();
                 Update::Unknown
             }
             _ => Update::Unknown,
@@ -140,10 +140,13 @@ impl Client for PublishClient {
     }
 
     async fn send_frames(&self, frames: Vec<OutgoingFrame>, capture_time: Option<Instant>) -> Result<(), Error> {
-        if let Some((captions, frame)) = self.audience.captions.as_ref().zip(frames.first()) {
-            captions.send_due_cues(&self.publisher, frame).await;
-        }
-        self.publisher.send_renditions(frames, capture_time).await
+        let Some((captions, frame)) = self.audience.captions.as_ref().zip(frames.first()) else {
+            return self.publisher.send_renditions(frames, capture_time).await;
+        };
+        captions.handle_frame(&self.publisher, frame).await;
+        let result = self.publisher.send_renditions(frames, capture_time).await;
+        captions.handle_sent_frame();
+        result
     }
 
     async fn wait_for_delivery(&self) {

@@ -59,7 +59,7 @@ impl Totals {
         }
     }
 
-    /// Fails if the output has lost a frame that its sender takes for delivered.
+    /// Fails if the output has lost a reliable frame.
     pub fn check_reliable_frames(&self) -> anyhow::Result<()> {
         let Some(cause) = &self.reliable_output_error else { return Ok(()) };
         Err(failure!(Unavailable, "a file or a data frame of the other party was not written whole: {cause}"))

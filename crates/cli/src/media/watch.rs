@@ -158,7 +158,7 @@ impl Client for WatchClient {
         let event = self.events.borrow_mut().pop_front()?;
         Some(match event {
             ViewerEvent::State(state) => Update::State(describe_state(state)),
-            ViewerEvent::Frame(received) => Update::Frame(received),
+            ViewerEvent::Frame(received) => Update::Frame(received, None),
             ViewerEvent::Gap { frame_count } | ViewerEvent::VideoGap { frame_count } => Update::Gap { frame_count },
             ViewerEvent::Failover { reason } => Update::Failover { reason: reason.name() },
             ViewerEvent::RelayChanged { address } => Update::RelayChanged { address },

@@ -14,7 +14,7 @@ use crate::support::{BINARY, Cluster, Process, is_tool_missing, wait_until};
 
 const FRAME_LENGTH: usize = 2000;
 const PIPE_CAPACITY: usize = 4096;
-/// A listener confirms only the frames that it has passed to its output, so it confirms few beyond a full pipe.
+/// A listener takes few frames beyond a full pipe.
 const BLOCKED_FRAME_COUNT: usize = PIPE_CAPACITY / FRAME_LENGTH + 2;
 
 /// Returns a data frame with its prefix.
@@ -33,17 +33,21 @@ fn get_total(process: &Process, field: &str) -> usize {
     process.get_events("summary")[0][field].as_u64().unwrap() as usize
 }
 
-/// Returns a listener that has confirmed `BLOCKED_FRAME_COUNT` frames, and the pipe of its output, which holds only some of them.
+/// Returns a listener that has received `BLOCKED_FRAME_COUNT` frames in a call that has ended, and the pipe of its output, which holds only some of them.
 fn start_blocked_listener(cluster: &Cluster) -> (Process, File) {
     cluster.run_command("invite create source --output source.invite");
-    nix::unistd::mkfifo(&cluster.get_path("output"), nix::sys::stat::Mode::S_IRWXU).unwrap();
-    let script = "exec \"$0\" --json call listen --input - --input-mode live --output - > output";
-    let listener = Process::spawn(cluster.create_command("sh", "-c").args([script, BINARY]));
-    let reader = File::open(cluster.get_path("output")).unwrap();
+    let (listener, reader) = cluster.spawn_with_pipe("call listen --input - --input-mode live --output -", 1);
     nix::fcntl::fcntl(&reader, nix::fcntl::FcntlArg::F_SETPIPE_SZ(PIPE_CAPACITY as i32)).unwrap();
     let mut caller = cluster.spawn_process("call dial source.invite --input - --input-mode file");
     write_frames(&mut caller, 0..BLOCKED_FRAME_COUNT as u8);
-    caller.assert_exit(0);
+    wait_until(
+        || listener.get_progress("received_frame_count") == BLOCKED_FRAME_COUNT as u64,
+        || listener.get_stderr(),
+    );
+    // The frames that the pipe has not taken are not confirmed.
+    caller.send_signal(Signal::Terminate);
+    caller.assert_exit(3);
+    caller.wait_for_stderr("2 frames were not confirmed");
     (listener, reader)
 }
 
@@ -60,7 +64,7 @@ fn command_waits_for_a_reader_that_is_behind_at_its_end() {
 }
 
 #[test]
-fn listener_with_an_unreadable_invite_list_writes_its_confirmed_frames() {
+fn listener_with_an_unreadable_invite_list_writes_its_received_frames() {
     let cluster = Cluster::start(1, 1);
     let (mut listener, mut reader) = start_blocked_listener(&cluster);
     cluster.write_file("reporter.invites", "damaged");

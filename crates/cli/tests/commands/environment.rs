@@ -67,12 +67,12 @@ fn unread_standard_error_stops_neither_a_broadcast_nor_a_relay() {
 }
 
 #[test]
-fn text_that_an_unread_standard_error_has_lost_fails_its_receiver() {
+fn text_that_an_unread_standard_error_has_lost_fails_both_parties() {
     let cluster = Cluster::start(1, 1);
     cluster.run_command("invite create source --output source.invite");
     let (_log, stderr, _) = create_full_stream(true);
     let mut listener = RawProcess::spawn(cluster.create_command(BINARY, "call listen --json").stderr(stderr));
-    cluster.spawn_process("call dial source.invite --send-text Hello").assert_exit(0);
+    cluster.spawn_process("call dial source.invite --send-text Hello").assert_exit(3);
     assert_eq!(listener.stop_process(), Some(3));
 }
 

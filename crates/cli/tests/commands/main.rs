@@ -24,13 +24,16 @@ mod monitoring;
 mod moves;
 mod operations;
 mod random_faults;
+mod receipts;
 mod recovery;
 mod rollbacks;
 mod roster;
+mod stalled_output;
 mod states;
 mod subscribers;
 #[path = "../support/mod.rs"]
 mod support;
 mod sync;
 mod transport_stream;
+mod typed_lines;
 mod upgrade;

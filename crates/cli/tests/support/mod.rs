@@ -138,6 +138,19 @@ impl Workspace {
         Process::spawn(self.create_command(BINARY, arguments).arg("--json"))
     }
 
+    /// Starts the binary with `--json` and the shell's `redirections`.
+    pub fn spawn_redirected(&self, arguments: &str, redirections: &str) -> Process {
+        let script = format!("exec \"$0\" --json {arguments} {redirections}");
+        Process::spawn(self.create_command("sh", "-c").args([&script, BINARY]))
+    }
+
+    /// Starts the binary with `--json`, and returns it with the reader of the pipe at its `descriptor`.
+    pub fn spawn_with_pipe(&self, arguments: &str, descriptor: u8) -> (Process, std::fs::File) {
+        nix::unistd::mkfifo(&self.get_path("output"), nix::sys::stat::Mode::S_IRWXU).unwrap();
+        let process = self.spawn_redirected(arguments, &format!("{descriptor}> output"));
+        (process, std::fs::File::open(self.get_path("output")).unwrap())
+    }
+
     /// Starts ffmpeg, which prints only errors.
     pub fn spawn_ffmpeg(&self, arguments: &str) -> Process {
         Process::spawn(&mut self.create_command("ffmpeg", &format!("-nostdin -loglevel error {arguments}")))

@@ -24,7 +24,7 @@ pub const MAX_TEXT_LENGTH: usize = 16 << 10;
 pub const MAX_FILE_LENGTH: u64 = 1 << 30;
 /// The most files of one direction that are offered or under way.
 const MAX_FILE_COUNT: usize = 16;
-/// The most texts that await their confirmation.
+/// The most texts of one direction that await their confirmation.
 const MAX_TEXT_COUNT: usize = 256;
 /// Beyond this many unsent messages, a peer that does not read gets no further replies.
 const MAX_OUTBOX_COUNT: usize = 4096;
@@ -67,7 +67,7 @@ pub enum ChatFailure {
     /// This party has called [`Chat::cancel_file`].
     #[error("it was cancelled")]
     Cancelled,
-    /// The other party has.
+    /// The other party has, or it has called [`Chat::reject_text`].
     #[error("the other party declined or cancelled it")]
     PeerCancelled,
     /// The bytes differ from the offered length or from the sender's digest.
@@ -83,7 +83,7 @@ pub enum ChatFailure {
 #[allow(clippy::exhaustive_enums, reason = "an owner that ignores an event loses data")]
 #[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum ChatEvent {
-    /// The other party's `text`. It may contain any character, so show it only as text.
+    /// The other party's `text`. It may contain any character, so show it only as text. Then call [`Chat::confirm_text`].
     Text { id: ItemId, text: String },
     /// The other party offers a file. `name` has no directory, control character or leading dot.
     FileOffered { id: ItemId, name: String, length: u64 },
@@ -130,6 +130,8 @@ impl File {
 pub struct Chat {
     next_id: u32,
     unconfirmed_texts: BTreeSet<ItemId>,
+    /// The other party's texts that the owner has neither confirmed nor rejected, oldest first.
+    received_texts: Vec<ItemId>,
     files: BTreeMap<ItemId, File>,
     outbox: VecDeque<Message>,
     events: VecDeque<ChatEvent>,
@@ -153,6 +155,25 @@ impl Chat {
         self.unconfirmed_texts.insert(id);
         self.queue_message(id, Body::Text(text));
         Ok(id)
+    }
+
+    /// Tells the sender that a received text is shown or stored.
+    pub fn confirm_text(&mut self, id: ItemId) {
+        self.settle_text(id, Body::Confirmation);
+    }
+
+    /// Tells the sender that a received text could not be shown or stored.
+    pub fn reject_text(&mut self, id: ItemId) {
+        self.settle_text(id, Body::Cancellation);
+    }
+
+    fn settle_text(&mut self, id: ItemId, reply: Body) {
+        let Some(index) = self.received_texts.iter().position(|received_id| *received_id == id) else { return };
+        self.received_texts.remove(index);
+        // A peer that has restarted within the call uses its identifiers again, and would apply `reply` to a later text.
+        if !self.received_texts.contains(&id) {
+            self.queue_reply(id, reply);
+        }
     }
 
     /// Queues `message` in the order of the texts.
@@ -238,7 +259,10 @@ impl Chat {
         let id = ItemId(id.0 ^ 1);
         match body {
             Body::Text(text) if id.is_incoming() && text.len() <= MAX_TEXT_LENGTH => {
-                self.queue_reply(id, Body::Confirmation);
+                if self.received_texts.len() >= MAX_TEXT_COUNT {
+                    return self.queue_reply(id, Body::Cancellation);
+                }
+                self.received_texts.push(id);
                 self.events.push_back(ChatEvent::Text { id, text });
             }
             Body::Offer { name, length } if id.is_incoming() => self.handle_offer(id, &name, length),
@@ -263,6 +287,9 @@ impl Chat {
                 self.events.push_back(ChatEvent::Completed { id })
             }
             Body::Confirmation if self.find_file(id, false, Phase::Ended).is_some() => self.complete_file(id),
+            Body::Cancellation if self.unconfirmed_texts.remove(&id) => {
+                self.events.push_back(ChatEvent::Failed { id, failure: ChatFailure::PeerCancelled })
+            }
             Body::Cancellation => self.fail_file(id, ChatFailure::PeerCancelled),
             Body::Air(message) => self.air_message = Some(message),
             Body::Vp8Request if self.accepts_vp8 => self.queue_reply(id, Body::Vp8Permission),
@@ -274,6 +301,7 @@ impl Chat {
     /// Fails everything that is pending. Call it at the end of each call, so that nothing reaches the next caller.
     pub fn end_call(&mut self) {
         self.outbox.clear();
+        self.received_texts.clear();
         (self.air_message, self.is_vp8_permitted) = (None, None);
         let ids =
             std::mem::take(&mut self.unconfirmed_texts).into_iter().chain(std::mem::take(&mut self.files).into_keys());

@@ -1,5 +1,5 @@
 use blindrelay_e2ee::Position;
-use blindrelay_proto::{Incarnation, VerifyingKey};
+use blindrelay_proto::{Incarnation, Instant, VerifyingKey};
 
 use super::*;
 
@@ -7,7 +7,15 @@ use super::*;
 fn deliver_frames(sender: &mut Chat, receiver: &mut Chat) -> Vec<ChatEvent> {
     while let Some((_, OutgoingFrame { frame, description, .. })) = sender.peek_frame() {
         let position = Position::new(Incarnation { number: 0, signing_key: VerifyingKey([0; 32]) }, 0);
-        let received = ReceivedFrame { frame, description, rendition: 0, position, timestamp_ms: 0, is_reliable: true };
+        let received = ReceivedFrame {
+            frame,
+            description,
+            rendition: 0,
+            position,
+            timestamp_ms: 0,
+            is_reliable: true,
+            expiry: Instant::MAX,
+        };
         assert!(is_chat_frame(&received));
         receiver.handle_frame(&received);
         sender.pop_frame();
@@ -35,11 +43,32 @@ fn text_is_confirmed_or_fails_with_the_call() {
     assert!(
         matches!(&deliver_frames(&mut sender, &mut receiver)[..], [ChatEvent::Text { text, .. }] if text == "<b>é")
     );
+    assert_eq!(deliver_frames(&mut receiver, &mut sender), []);
+    receiver.confirm_text(ItemId(id.0 + 1));
     assert_eq!(deliver_frames(&mut receiver, &mut sender), [ChatEvent::Completed { id }]);
+    let id = sender.send_text("to a full disk".to_owned()).unwrap();
+    deliver_frames(&mut sender, &mut receiver);
+    receiver.reject_text(ItemId(id.0 + 1));
+    let failure = ChatEvent::Failed { id, failure: ChatFailure::PeerCancelled };
+    assert_eq!(deliver_frames(&mut receiver, &mut sender), [failure]);
     let id = sender.send_text("for the first caller".to_owned()).unwrap();
     sender.end_call();
     assert_eq!(sender.poll_event(), Some(ChatEvent::Failed { id, failure: ChatFailure::CallEnded }));
     assert!(sender.peek_frame().is_none());
+}
+
+#[test]
+fn confirmation_of_an_earlier_text_does_not_confirm_that_of_a_restarted_sender() {
+    let (mut receiver, mut senders) = (Chat::default(), [Chat::default(), Chat::default()]);
+    let [_, id] = senders.each_mut().map(|sender| {
+        let id = sender.send_text("text".to_owned()).unwrap();
+        deliver_frames(sender, &mut receiver);
+        id
+    });
+    for expected in [vec![], vec![ChatEvent::Completed { id }]] {
+        receiver.confirm_text(ItemId(id.0 + 1));
+        assert_eq!(deliver_frames(&mut receiver, &mut senders[1]), expected);
+    }
 }
 
 #[test]

@@ -13,6 +13,7 @@ use tokio::sync::watch;
 use super::confinement::Confinement;
 use super::driver::Driver;
 use super::event_queue::implement_media_event;
+use super::receipts::{FrameReceipt, ReadProgress};
 use super::{Error, NetworkOptions};
 use crate::node::{CallEvent, CallNode, CallState, PolledCalls, RelayBudget};
 use crate::store::InviteEntry;
@@ -64,8 +65,9 @@ impl From<&NetworkOptions> for CallOptions {
 pub struct Call {
     driver: Arc<Driver<CallNode>>,
     polled_calls: Mutex<PolledCalls>,
-    /// How many frames `next_event` has returned.
-    read_count: Arc<AtomicU64>,
+    read_progress: ReadProgress,
+    /// Its drop tells the handles that no further event will be read.
+    _presence: watch::Sender<()>,
     shared: Arc<SharedState>,
 }
 
@@ -75,6 +77,7 @@ struct SharedState {
     waits_for_recovery: bool,
     dropped_picture_count: AtomicU64,
     progress: watch::Receiver<ProgressHistory>,
+    presence: watch::Receiver<()>,
 }
 
 impl Call {
@@ -120,7 +123,8 @@ impl Call {
     ) -> Result<Self, Error> {
         let interface = options.interface.as_deref().map(Interface::find).transpose()?;
         let (progress_sender, progress) = watch::channel(ProgressHistory::new());
-        let read_count = Arc::<AtomicU64>::default();
+        let (presence_sender, presence) = watch::channel(());
+        let read_progress = ReadProgress::default();
         let mut is_caller = false;
         let create_party = |now: Now, entropy| {
             let mut node = create_node(now, entropy);
@@ -131,8 +135,8 @@ impl Call {
                 budget.ignore_names();
             }
             node.set_relay_budget(budget);
-            let read_count = read_count.clone();
-            node.set_read_counter(Box::new(move || read_count.load(Ordering::Relaxed)));
+            let read_progress = read_progress.clone();
+            node.set_read_counter(Box::new(move || read_progress.get_confirmed_count()));
             node.set_transfer_observer(Box::new(move |call, progress| {
                 progress_sender.send_modify(|history| {
                     history.pop_front_if(|(newest_call, _)| *newest_call == call);
@@ -152,8 +156,15 @@ impl Call {
             waits_for_recovery: options.waits_for_recovery,
             dropped_picture_count: AtomicU64::new(0),
             progress,
+            presence,
         };
-        Ok(Self { driver: Arc::new(driver), polled_calls: Mutex::default(), read_count, shared: Arc::new(shared) })
+        Ok(Self {
+            driver: Arc::new(driver),
+            polled_calls: Mutex::default(),
+            read_progress,
+            _presence: presence_sender,
+            shared: Arc::new(shared),
+        })
     }
 
     /// Returns the handle of the `call` of a [`CallEvent::Incoming`] or [`CallEvent::Redialed`].
@@ -261,10 +272,20 @@ impl Call {
     /// If the application falls far behind, [`CallEvent::Gap`] replaces new live frames, which the other party
     /// reports as [`CallEvent::Unconfirmed`]. Reliable frames wait, and are confirmed when this returns them.
     pub async fn next_event(&self) -> Option<CallEvent> {
-        let event = self.driver.next_event().await?;
-        self.lock_polled_calls().record_event(&event);
-        self.read_count.fetch_add(event.get_frame().is_some().into(), Ordering::Relaxed);
+        let (event, receipt) = self.next_event_with_receipt().await?;
+        receipt.into_iter().for_each(FrameReceipt::confirm);
         Some(event)
+    }
+
+    /// Like [`next_event`](Self::next_event), for an application that stores reliable frames before it confirms them.
+    /// Each of those comes with its receipt.
+    pub async fn next_event_with_receipt(&self) -> Option<(CallEvent, Option<FrameReceipt>)> {
+        let event = self.driver.next_event().await?;
+        let mut calls = self.lock_polled_calls();
+        calls.record_event(&event);
+        let receipt =
+            event.get_frame().and_then(|frame| self.read_progress.record_frame(calls.incoming, frame.is_reliable));
+        Some((event, receipt))
     }
 
     /// Returns the newest manifest that the client has learned, also after it has ended. An application that starts
@@ -322,6 +343,11 @@ impl CallHandle {
     pub async fn has_ended(&self) -> bool {
         let Ok(driver) = self.get_driver() else { return true };
         driver.call(|node, _| node.get_call()).await.map_or(true, |call| call != self.call)
+    }
+
+    /// Returns once the [`Call`] has been dropped.
+    pub(super) async fn wait_for_drop(&self) {
+        let _ = self.shared.presence.clone().changed().await;
     }
 
     /// See [`Call::request_keyframe`].

@@ -10,6 +10,9 @@ use std::pin::Pin;
 use std::time::Duration;
 
 use blindrelay_e2ee::{OutgoingFrame, ReceivedFrame, TransferId};
+use futures_util::future::BoxFuture;
+use futures_util::stream::FuturesOrdered;
+use futures_util::{FutureExt, StreamExt};
 use tokio::sync::{mpsc, oneshot};
 
 use super::{CallHandle, Error};
@@ -59,6 +62,7 @@ pub enum ChatUpdate {
 
 type Reply = oneshot::Sender<Result<(), DeliveryError>>;
 type PendingReply = oneshot::Receiver<Result<(), DeliveryError>>;
+type TextWriter = Box<dyn FnMut(String) -> BoxFuture<'static, bool> + Send>;
 
 enum Command {
     Frame(ReceivedFrame),
@@ -73,15 +77,36 @@ pub struct CallChat(mpsc::Sender<Command>);
 
 impl CallChat {
     /// Starts the chat of a connected call. The other party's files are stored in `directory` under new names, or
-    /// declined without one. `handle_update` runs on the chat's thread.
+    /// declined without one. `handle_update` runs on the chat's thread, and a text is confirmed when it has returned.
     pub fn start(
         call: CallHandle,
         directory: Option<PathBuf>,
         handle_update: impl FnMut(ChatUpdate) + Send + 'static,
     ) -> Result<Self, Error> {
+        Self::spawn_worker(call, directory, Box::new(handle_update), None)
+    }
+
+    /// Like [`start`](Self::start), but each received text goes to `write_text` instead of `handle_update`. The text is
+    /// confirmed if the returned future gives `true`, and fails at its sender if it gives `false`.
+    pub fn start_with_text_writer<F: Future<Output = bool> + Send + 'static>(
+        call: CallHandle,
+        directory: Option<PathBuf>,
+        handle_update: impl FnMut(ChatUpdate) + Send + 'static,
+        mut write_text: impl FnMut(String) -> F + Send + 'static,
+    ) -> Result<Self, Error> {
+        let write_text = Box::new(move |text| write_text(text).boxed());
+        Self::spawn_worker(call, directory, Box::new(handle_update), Some(write_text))
+    }
+
+    fn spawn_worker(
+        call: CallHandle,
+        directory: Option<PathBuf>,
+        handle_update: Box<dyn FnMut(ChatUpdate) + Send>,
+        write_text: Option<TextWriter>,
+    ) -> Result<Self, Error> {
         let (sender, receiver) = mpsc::channel(MAX_COMMAND_COUNT);
-        let handle_update = Box::new(handle_update);
-        let worker = Worker { chat: Chat::default(), directory, items: BTreeMap::new(), handle_update };
+        let (chat, items, text_writes) = Default::default();
+        let worker = Worker { chat, directory, items, handle_update, write_text, text_writes };
         let run_worker = move || {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build();
             runtime.map(|runtime| runtime.block_on(worker.run(call, receiver)))
@@ -183,6 +208,9 @@ struct Worker {
     directory: Option<PathBuf>,
     items: BTreeMap<ItemId, Item>,
     handle_update: Box<dyn FnMut(ChatUpdate) + Send>,
+    write_text: Option<TextWriter>,
+    /// The pending results of `write_text`.
+    text_writes: FuturesOrdered<BoxFuture<'static, (ItemId, bool)>>,
 }
 
 impl Worker {
@@ -197,6 +225,12 @@ impl Worker {
             }
             tokio::select! {
                 Some(()) = futures_util::future::OptionFuture::from(sending.as_mut()) => sending = None,
+                Some((id, is_written)) = self.text_writes.next() => match is_written {
+                    true => self.chat.confirm_text(id),
+                    false => self.chat.reject_text(id),
+                },
+                // The frames that are queued by then are still processed.
+                () = call.wait_for_drop(), if !commands.is_closed() => commands.close(),
                 command = commands.recv() => match command {
                     Some(Command::Frame(frame)) => self.chat.handle_frame(&frame),
                     Some(Command::Text(text, reply)) => {
@@ -246,7 +280,7 @@ impl Worker {
     fn handle_events(&mut self) {
         while let Some(event) = self.chat.poll_event() {
             match event {
-                ChatEvent::Text { text, .. } => (self.handle_update)(ChatUpdate::Text(text)),
+                ChatEvent::Text { id, text } => self.handle_text(id, text),
                 ChatEvent::FileOffered { id, name, length } => {
                     self.accept_file(id, name, length).unwrap_or_else(|error| self.cancel_file(id, error));
                 }
@@ -267,6 +301,15 @@ impl Worker {
                 ChatEvent::Completed { id } => self.finish_item(id, None),
                 ChatEvent::Failed { id, failure } => self.finish_item(id, Some(failure)),
             }
+        }
+    }
+
+    fn handle_text(&mut self, id: ItemId, text: String) {
+        if let Some(write_text) = &mut self.write_text {
+            self.text_writes.push_back(write_text(text).map(move |is_written| (id, is_written)).boxed());
+        } else {
+            (self.handle_update)(ChatUpdate::Text(text));
+            self.chat.confirm_text(id);
         }
     }
 

@@ -8,6 +8,7 @@ mod event_queue;
 mod linked_node;
 mod port_rotation;
 mod publisher;
+mod receipts;
 mod shared_node;
 pub(crate) mod tunnels;
 mod viewer;
@@ -19,6 +20,7 @@ use blindrelay_net::LinkProfile;
 pub use call::{Call, CallHandle, CallOptions};
 pub use chat::{CallChat, ChatUpdate, DeliveryError, check_file, has_file_changed};
 pub use publisher::Publisher;
+pub use receipts::FrameReceipt;
 pub use viewer::Viewer;
 
 /// How a handle reaches the network. The default suits applications.

@@ -108,6 +108,17 @@ impl Publisher {
         self.0.call(|node, _| node.take_question()).await
     }
 
+    /// Returns the question that [`take_question`](Self::take_question) would, and leaves it queued. It suits an application
+    /// that stores a question before it calls [`confirm_question`](Self::confirm_question).
+    pub async fn peek_question(&self) -> Result<Option<Question>, Error> {
+        self.0.call(|node, _| node.list_questions().next().cloned()).await
+    }
+
+    /// Takes `question` if it is still unread, and tells its asker that it is received.
+    pub async fn confirm_question(&self, question: Question) -> Result<(), Error> {
+        self.0.call(move |node, _| node.confirm_question(question.asker, &question.text)).await
+    }
+
     /// Refuses or accepts the questions of `asker`, until this publisher ends.
     pub async fn set_muted(&self, asker: SubscriberId, is_muted: bool) -> Result<(), Error> {
         self.0.call(move |node, _| node.set_muted(asker, is_muted)).await

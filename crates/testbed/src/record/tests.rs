@@ -92,6 +92,7 @@ impl Fixture {
                 description: Default::default(),
                 position,
                 timestamp_ms: send_time.as_micros() / 1000,
+                expiry: blindrelay_proto::Instant::MAX,
             };
             (received, Stamp { index, instance: 0, sequence, send_time, rendition: 0 })
         };

@@ -181,6 +181,9 @@ impl CallParty {
                 return convert_event(&event);
             }
             if let Some(event) = self.chat.poll_event() {
+                if let blindrelay_client_core::chat::ChatEvent::Text { id, .. } = event {
+                    self.chat.confirm_text(id);
+                }
                 return convert_event(&PartyEvent::from(event));
             }
             if let Some(message) = self.chat.take_air_message() {

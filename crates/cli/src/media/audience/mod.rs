@@ -1,6 +1,7 @@
 //! The title, the captions, the questions and the audience's totals of `publish`, and their counterparts in `watch`.
 
 mod captions;
+mod input_clock;
 mod moderation;
 mod viewer;
 
@@ -18,7 +19,7 @@ use serde_json::json;
 pub use self::captions::CaptionInput;
 pub use self::moderation::Moderator;
 pub use self::viewer::{ViewerAudience, ViewerAudienceOptions};
-use super::line_input::check_line_input;
+use super::line_input::{check_line_input, is_same_input};
 use crate::expiry::parse_duration;
 use crate::failure::failure;
 use crate::output::{Output, format_count};
@@ -71,6 +72,11 @@ impl PublisherAudience {
         info.accepts_questions = options.questions;
         let info = info.normalize().map_err(|error| failure!(InvalidInput, "--title: {error}"))?;
         options.moderation_input.iter().try_for_each(|path| check_line_input("--moderation-input", path))?;
+        if let (Some(captions), Some(commands)) = (&options.captions, &options.moderation_input)
+            && is_same_input(captions, commands)
+        {
+            return Err(failure!(InvalidInput, "--captions and --moderation-input need a pipe or a terminal each"));
+        }
         Ok(Self {
             captions: options.captions.map(|path| CaptionInput::open(path, output)).transpose()?,
             moderator: Moderator::new(output, info, options.moderation_input),
@@ -80,14 +86,14 @@ impl PublisherAudience {
         })
     }
 
-    /// Passes the info, the commands and the captions of a pipe to `publisher`. It never returns.
+    /// Passes the info, the commands and the captions to `publisher`, and prints its questions. It never returns.
     pub async fn send_inputs(&self, publisher: &Publisher) {
         let send_captions = async {
             if let Some(captions) = &self.captions {
-                captions.send_piped_cues(publisher).await;
+                captions.send_cues(publisher).await;
             }
         };
-        tokio::join!(self.moderator.run_commands(publisher), send_captions);
+        tokio::join!(self.moderator.run_commands(publisher), self.moderator.print_questions(publisher), send_captions);
         pending().await
     }
 

@@ -3,18 +3,23 @@
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
 use blindrelay_client::{BroadcastInfo, Publisher, Question};
 use serde_json::json;
-use tokio::sync::mpsc;
+use tokio::sync::Notify;
 
-use crate::media::line_input::spawn_line_reader;
+use crate::media::line_input::{LineEvent, read_line_events};
 use crate::output::Output;
+use crate::receipt::Receipt;
+use crate::standard_error;
 
 /// The most questions that a command can name.
 const MAX_QUESTION_COUNT: usize = 10_000;
 const COMMAND_QUEUE_LENGTH: usize = 16;
+/// The delay after a failed write of a question.
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub struct Moderator {
     output: Output,
@@ -23,26 +28,57 @@ pub struct Moderator {
     /// The newest first. Its number is `question_count`.
     questions: RefCell<VecDeque<Question>>,
     question_count: Cell<usize>,
+    question_arrival: Notify,
 }
 
 impl Moderator {
     pub fn new(output: Output, initial_info: BroadcastInfo, input_path: Option<PathBuf>) -> Self {
-        Self { output, initial_info, input_path, questions: RefCell::default(), question_count: Cell::new(0) }
+        Self {
+            output,
+            initial_info,
+            input_path,
+            questions: RefCell::default(),
+            question_count: Cell::new(0),
+            question_arrival: Notify::new(),
+        }
     }
 
-    /// Prints the unread questions of `publisher`.
+    pub fn handle_question_arrival(&self) {
+        self.question_arrival.notify_one();
+    }
+
+    /// Prints the questions of `publisher` until it ends. Each stays queued until its line is written.
     pub async fn print_questions(&self, publisher: &Publisher) {
-        while let Ok(Some(question)) = publisher.take_question().await {
-            self.question_count.update(|count| count + 1);
-            let (number, asker, text) = (self.question_count.get(), question.asker.to_string(), &question.text);
-            self.output.print_notice(
-                json!({ "event": "question", "number": number, "asker": asker, "text": text }),
-                format_args!("question {number} from {}: {}", &asker[..8], text.replace('\n', " ")),
-            );
-            let mut questions = self.questions.borrow_mut();
-            questions.truncate(MAX_QUESTION_COUNT - 1);
-            questions.push_front(question);
+        while let Ok(question) = publisher.peek_question().await {
+            let Some(question) = question else {
+                self.question_arrival.notified().await;
+                continue;
+            };
+            if self.print_question(&question).await {
+                // This fails only if the publisher has ended, which the session reports.
+                let _ = publisher.confirm_question(question).await;
+            } else {
+                self.question_count.update(|count| count - 1);
+                self.questions.borrow_mut().pop_front();
+                tokio::time::sleep(RETRY_DELAY).await;
+            }
         }
+    }
+
+    /// Gives `question` the next number, and returns a future of whether its line was written.
+    fn print_question(&self, question: &Question) -> impl Future<Output = bool> + use<> {
+        self.question_count.update(|count| count + 1);
+        let mut questions = self.questions.borrow_mut();
+        questions.truncate(MAX_QUESTION_COUNT - 1);
+        questions.push_front(question.clone());
+        let (number, asker, text) = (self.question_count.get(), question.asker.to_string(), &question.text);
+        let line = self.output.format_notice(
+            json!({ "event": "question", "number": number, "asker": asker, "text": text }),
+            format_args!("question {number} from {}: {}", &asker[..8], text.replace('\n', " ")),
+        );
+        let (receipt, is_written) = Receipt::create_with_future(|| ());
+        standard_error::write_payload_line(line, receipt);
+        is_written
     }
 
     /// Sets the info of the flags, and then runs commands until their input can no longer be opened.
@@ -51,10 +87,14 @@ impl Moderator {
         // This fails only if the publisher has ended, which the session reports.
         let _ = publisher.set_info(info.clone()).await;
         let Some(path) = self.input_path.clone() else { return };
-        let (sender, mut lines) = mpsc::channel(COMMAND_QUEUE_LENGTH);
-        spawn_line_reader(self.output, "--moderation-input", path, move |line| drop(sender.blocking_send(line)));
-        while let Some(line) = lines.recv().await {
-            match self.run_command(publisher, line.trim(), info.clone()).await {
+        let mut events = read_line_events(self.output, "--moderation-input", path, COMMAND_QUEUE_LENGTH);
+        while let Some(event) = events.recv().await {
+            let result = match event {
+                LineEvent::Line(line) => self.run_command(publisher, line.trim(), info.clone()).await,
+                LineEvent::OverlongLine => Err(anyhow!("the line is too long")),
+                _ => continue,
+            };
+            match result {
                 Ok(new_info) => info = new_info,
                 Err(error) => self.output.print_warning(format_args!("--moderation-input: {error}")),
             }

@@ -9,6 +9,7 @@ use serde::Serialize;
 
 use crate::failure::FailureKind;
 use crate::media::totals::Totals;
+use crate::receipt::Receipt;
 
 /// The name of the state after a call, and of a client's final state.
 const ENDED_STATE_NAME: &str = "ended";
@@ -60,7 +61,8 @@ impl State {
 /// An event of any client.
 pub enum Update {
     State(State),
-    Frame(ReceivedFrame),
+    /// A reliable frame has a receipt.
+    Frame(ReceivedFrame, Option<Receipt>),
     Gap {
         frame_count: u64,
     },
@@ -102,8 +104,11 @@ pub trait Client {
         Err(Error::Closed)
     }
 
-    /// Ends the current call of a listener, which goes on listening.
+    /// Ends the current call. A listener goes on listening.
     async fn hang_up(&self) {}
+
+    /// Asks the other party of a call for a keyframe.
+    async fn request_keyframe(&self) {}
 
     /// Returns whether the call of the latest [`next_update`](Self::next_update) has ended, although no update has said so.
     async fn has_call_ended(&self) -> bool {

@@ -28,6 +28,8 @@ use crate::output::Output;
 
 /// After a stop signal, the output has this long to take the frames that were already received.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
+/// A refused reliable frame gets no receipt, nor does a later one. So its call is ended once it has had no update for this long.
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Args)]
 #[cfg_attr(test, derive(Default))]
@@ -77,7 +79,7 @@ pub async fn run_session(
         Session { client, printer, sender: source.map(|source| Sender::new(client, source, &printer.totals)) };
     let sender = session.sender.as_ref();
     let mut input = pin!(session.send_input());
-    let output_abort = sink.get_abort_handle();
+    let (output_abort, is_output_closing) = (sink.get_abort_handle(), sink.is_closing.clone());
     let mut updates = pin!(session.handle_updates(sink));
     let (mut has_updates_ended, mut has_signal) = (false, false);
     let mut result = tokio::select! {
@@ -94,12 +96,27 @@ pub async fn run_session(
         () = printer.report_progress(client, sender.is_some(), || session.update_totals()) => Ok(()),
     };
     let is_sending = sender.is_some_and(Sender::close);
-    client.close().await;
-    if is_sending {
-        result = result.and(input.await);
-    }
+    is_output_closing.set(true);
+    // The updates go on during a hang-up, so that the last frames are written and confirmed as they arrive.
+    let mut updates_result = has_updates_ended.then_some(Ok(()));
+    let close_client = async {
+        client.close().await;
+        if is_sending { input.await } else { Ok(()) }
+    };
+    let drain_updates = async {
+        if updates_result.is_none() {
+            updates_result = Some((&mut updates).await);
+        }
+        pending().await
+    };
+    result = result.and(tokio::select! {
+        result = close_client => result,
+        result = drain_updates => result,
+    });
     session.update_totals();
-    if !has_updates_ended {
+    if let Some(updates_result) = updates_result {
+        result = result.and(updates_result);
+    } else {
         let abort_output = async {
             if !has_signal {
                 signals.wait_for_signal().await;
@@ -114,11 +131,16 @@ pub async fn run_session(
         });
     }
     printer.print_summary();
+    // The output's own error does not show that a reliable frame is among the lost ones.
+    let reliable_result = printer.totals.borrow().check_reliable_frames();
+    if reliable_result.is_err() && result.as_ref().is_err_and(|error| error.is::<std::io::Error>()) {
+        result = Ok(());
+    }
     result
         .and(sender.map_or(Ok(()), Sender::check_delivery))
         .and(client.check_end())
         .and(sender.filter(|_| has_signal).map_or(Ok(()), Sender::check_interruption))
-        .and(printer.totals.borrow().check_reliable_frames())
+        .and(reliable_result)
 }
 
 impl<C: Client> Session<'_, C> {
@@ -137,14 +159,27 @@ impl<C: Client> Session<'_, C> {
         self.sender.iter().for_each(Sender::update_totals);
     }
 
-    /// Flushes `sink` only if no update is ready, so that the frames of one batch share a write.
+    /// Flushes `sink` only if no update is ready, so that the frames of one batch share a write. Returns `None` after the
+    /// last update, and when `sink` has failed.
     async fn wait_for_update(&self, sink: &mut Sink) -> Result<Option<Update>> {
         let mut update = pin!(self.client.next_update());
         if let Some(update) = poll_once(update.as_mut()).await {
             return Ok(update);
         }
         sink.flush(&self.printer.totals).await?;
-        Ok(update.await)
+        let end_failed_transfer = async {
+            if sink.has_refused_reliable_frame {
+                tokio::time::sleep(REFUSAL_TIMEOUT).await;
+                self.client.hang_up().await;
+            }
+            pending().await
+        };
+        tokio::select! {
+            biased;
+            update = update => Ok(update),
+            () = sink.wait_for_failure() => Ok(None),
+            update = end_failed_transfer => update,
+        }
     }
 
     /// Returns when the client has ended, with the failure of its last state.
@@ -159,8 +194,18 @@ impl<C: Client> Session<'_, C> {
                 _ => {}
             }
             self.printer.report_update(&update);
-            if let Update::Frame(received) = &update {
-                sink.write_frame(received, &self.printer.totals).await?;
+            match update {
+                Update::Frame(received, receipt) => {
+                    sink.write_frame(&received, receipt, &self.printer.totals).await?;
+                    if sink.poll_keyframe_request() {
+                        self.client.request_keyframe().await;
+                    }
+                }
+                Update::State(state) if state.is_ended() || state.has_new_recipient => {
+                    sink.flush(&self.printer.totals).await?;
+                    sink.has_refused_reliable_frame = false;
+                }
+                _ => {}
             }
         }
         sink.close(&self.printer.totals).await?;

@@ -116,7 +116,7 @@ impl EventPrinter {
                 self.is_established.set(self.is_established.get() || state.is_established);
                 self.state.replace(state.clone());
             }
-            Update::Frame(received) => {
+            Update::Frame(received, _) => {
                 if received.rendition > 0 && self.rendition.replace(received.rendition) != received.rendition {
                     self.print_json_event("rendition", json!({ "rendition": received.rendition }));
                 }

@@ -16,7 +16,7 @@ use crate::media::totals::Totals;
 
 /// How often a frame that can wait is offered again while the client is paused.
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
-/// How often a listener checks for the end of its call, whose event a blocked output delays.
+/// How often a call party checks for the end of its call, whose event a blocked output delays.
 const MONITOR_INTERVAL: Duration = Duration::from_millis(200);
 
 pub struct Sender<'a, C> {
@@ -102,7 +102,7 @@ impl<'a, C: Client> Sender<'a, C> {
 
     /// Stops the input of each call that has ended while the updates are not being read. It never returns.
     pub async fn monitor_recipient(&self) -> Result<()> {
-        if self.role != SenderRole::Listener {
+        if !self.role.is_call_party() {
             return pending().await;
         }
         loop {

@@ -27,6 +27,8 @@ struct MockClient {
     update_sender: mpsc::UnboundedSender<Option<Update>>,
     updates: Mutex<mpsc::UnboundedReceiver<Option<Update>>>,
     has_unread_state: Cell<bool>,
+    /// Whether `close` waits until the session has read an update, as a hang-up waits for the receipts of the last frames.
+    has_update_at_close: Cell<bool>,
     link: Cell<Link>,
     offer_count: Cell<usize>,
     /// The concatenated payloads of each call.
@@ -82,6 +84,9 @@ impl Client for MockClient {
 
     async fn close(&self) {
         self.link.set(Link::Paused);
+        if self.has_update_at_close.get() {
+            self.report_state(State::new("reconnecting", "")).await;
+        }
         for update in [Some(Update::State(State::ended("stopped", None))), None] {
             self.update_sender.send(update).unwrap();
         }
@@ -119,6 +124,7 @@ async fn run_source<T>(source: Source, drive_client: impl AsyncFnOnce(&MockClien
         update_sender,
         updates: updates.into(),
         has_unread_state: Cell::new(false),
+        has_update_at_close: Cell::new(false),
         link: Cell::new(Link::Open),
         offer_count: Cell::new(0),
         payloads: RefCell::default(),
@@ -247,4 +253,14 @@ async fn client_that_exits_without_a_final_state_is_a_failure() {
     })
     .await;
     assert_eq!(error, "the client thread exited unexpectedly in the state \"live\"");
+}
+
+#[tokio::test]
+async fn updates_are_read_during_the_hang_up() {
+    let result = run_party(SenderRole::Caller, InputMode::Live, async |client, _writer| {
+        client.has_update_at_close.set(true);
+        client.connect_call().await;
+        None
+    });
+    assert_eq!(result.await, (String::new(), vec![String::new()]));
 }

@@ -1,14 +1,18 @@
 //! Where a viewer or a call party delivers frames.
 
+mod reader_lag;
 mod standard_output;
 mod udp;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
+use std::future::pending;
 use std::io::{self, IsTerminal};
+use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
-use blindrelay_client::ReceivedFrame;
+use blindrelay_client::{ReceivedFrame, Track, get_now};
 use blindrelay_mpegts::Multiplexer;
 use blindrelay_proto::Incarnation;
 use clap::Args;
@@ -21,9 +25,13 @@ use super::framing::append_frame;
 use super::totals::Totals;
 use super::transport_stream::convert_to_unit;
 use crate::failure::failure;
+use crate::receipt::{Receipt, issue_receipts};
 
 /// Buffered output is flushed at this length, even if more frames are ready.
 const MAX_BUFFER_LENGTH: usize = 256 << 10;
+/// A frame that was accepted just before its expiry has this long to reach the output.
+const EXPIRY_MARGIN: Duration = Duration::from_millis(200);
+const READER_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 #[derive(Args)]
 pub struct SinkOptions {
@@ -56,10 +64,14 @@ pub struct Sink {
     format: MediaFormat,
     incarnation: Option<Incarnation>,
     multiplexer: Multiplexer,
-    /// Encoded frames that are not yet written, and the offset at which each ends.
-    buffer: Vec<u8>,
-    frame_ends: Vec<usize>,
-    has_buffered_reliable_frame: bool,
+    /// Encoded frames that are not yet written.
+    buffer: Chunk,
+    /// Whether a picture has expired since the last keyframe, and whether a later one has made a keyframe request due.
+    has_expired_picture: bool,
+    needs_keyframe: bool,
+    pub has_refused_reliable_frame: bool,
+    /// Once it is set, no frame waits for a reader that is behind, which may read only after the exit.
+    pub is_closing: Rc<Cell<bool>>,
 }
 
 impl Sink {
@@ -82,11 +94,25 @@ impl Sink {
         if let Destination::Stdout(output) = &self.destination { output.abort_request.clone() } else { Arc::default() }
     }
 
-    /// Writes `received`, or buffers it until [`flush`](Self::flush). A frame that is lost is added to `totals`, and an
-    /// error means that the output has failed for good.
-    pub async fn write_frame(&mut self, received: &ReceivedFrame, totals: &RefCell<Totals>) -> io::Result<()> {
+    /// Writes `received`, or buffers it until [`flush`](Self::flush), and then issues its `receipt`. A frame that is lost
+    /// is added to `totals`, and an error means that the output has failed for good.
+    pub async fn write_frame(
+        &mut self,
+        received: &ReceivedFrame,
+        receipt: Option<Receipt>,
+        totals: &RefCell<Totals>,
+    ) -> io::Result<()> {
         if matches!(self.destination, Destination::Discard) {
+            return issue_receipts(Ok(()), receipt);
+        }
+        if !self.wait_for_reader(received, totals).await? {
+            self.has_expired_picture |= received.frame.track == Track::Video;
+            let cause = "the reader of the output has stalled, and live audio or video has become too old for it";
+            totals.borrow_mut().record_unwritten_frames(1, false, cause);
             return Ok(());
+        }
+        if received.frame.track == Track::Video {
+            self.needs_keyframe = std::mem::take(&mut self.has_expired_picture) && !received.frame.is_keyframe;
         }
         if self.incarnation.replace(received.position.incarnation) != Some(received.position.incarnation)
             && std::mem::replace(&mut self.format, self.requested_format) == MediaFormat::Frames
@@ -99,49 +125,84 @@ impl Sink {
             self.format = if unit.is_some() { MediaFormat::Mpegts } else { MediaFormat::Frames };
         }
         if let Some(unit) = unit {
-            if self.multiplexer.write_unit(&unit, &mut self.buffer) {
-                self.has_buffered_reliable_frame |= received.is_reliable;
-                self.frame_ends.push(self.buffer.len());
+            if self.multiplexer.write_unit(&unit, &mut self.buffer.bytes) {
+                self.buffer.end_frame(receipt);
             } else {
+                // The sender's input lacks the picture that this one refers to, so no output could use it.
                 totals.borrow_mut().undecodable_picture_count += 1;
+                issue_receipts(Ok::<_, io::Error>(()), receipt)?;
             }
         } else if self.format == MediaFormat::Mpegts {
-            totals.borrow_mut().record_unwritten_frames(
-                1,
-                received.is_reliable,
-                "the output is MPEG-TS, and the sender's input is not",
-            );
+            self.refuse_frames(1, received.is_reliable, "the output is MPEG-TS, and the sender's input is not", totals);
         } else if matches!(self.destination, Destination::Stdout(_)) {
-            append_frame(&mut self.buffer, &received.frame);
-            self.frame_ends.push(self.buffer.len());
+            append_frame(&mut self.buffer.bytes, &received.frame);
+            self.buffer.end_frame(receipt);
         } else {
             self.flush(totals).await?;
             if let Destination::Udp(output) = &mut self.destination
-                && let Err(error) = output.send_datagram(&received.frame.payload).await
+                && let Err(error) = issue_receipts(output.send_datagram(&received.frame.payload).await, receipt)
             {
-                totals.borrow_mut().record_unwritten_frames(1, received.is_reliable, error);
+                self.refuse_frames(1, received.is_reliable, error, totals);
             }
         }
-        if self.buffer.len() >= MAX_BUFFER_LENGTH { self.flush(totals).await } else { Ok(()) }
+        if self.buffer.bytes.len() >= MAX_BUFFER_LENGTH { self.flush(totals).await } else { Ok(()) }
+    }
+
+    fn refuse_frames(&mut self, frame_count: u64, is_reliable: bool, cause: impl ToString, totals: &RefCell<Totals>) {
+        self.has_refused_reliable_frame |= is_reliable;
+        totals.borrow_mut().record_unwritten_frames(frame_count, is_reliable, cause);
+    }
+
+    /// Holds live audio and video back while the reader of standard output is behind, because a frame in a pipe cannot be
+    /// withdrawn. Returns `false` if `received` expires first.
+    async fn wait_for_reader(&mut self, received: &ReceivedFrame, totals: &RefCell<Totals>) -> io::Result<bool> {
+        if received.is_reliable || received.frame.track == Track::Data {
+            return Ok(true);
+        }
+        while let Destination::Stdout(output) = &mut self.destination
+            && output.has_reader()
+        {
+            if get_now().instant - received.expiry > EXPIRY_MARGIN {
+                return Ok(false);
+            }
+            if self.is_closing.get() || !output.is_reader_behind() {
+                break;
+            }
+            self.flush(totals).await?;
+            tokio::time::sleep(READER_POLL_INTERVAL).await;
+        }
+        Ok(true)
+    }
+
+    /// Returns whether the newest picture follows an expired one, and is no keyframe.
+    pub fn poll_keyframe_request(&mut self) -> bool {
+        std::mem::take(&mut self.needs_keyframe)
     }
 
     pub async fn flush(&mut self, totals: &RefCell<Totals>) -> io::Result<()> {
-        let buffer = std::mem::take(&mut self.buffer);
-        let frame_ends = std::mem::take(&mut self.frame_ends);
-        let is_reliable = std::mem::take(&mut self.has_buffered_reliable_frame);
+        let chunk = std::mem::take(&mut self.buffer);
         match &mut self.destination {
-            Destination::Stdout(output) if !buffer.is_empty() => {
-                output.write_chunk(Chunk { bytes: buffer, frame_ends }, totals).await?
-            }
+            Destination::Stdout(output) if !chunk.bytes.is_empty() => output.write_chunk(chunk, totals).await?,
             Destination::Udp(output) => {
-                if let Err(error) = output.send_packets(&buffer).await {
-                    totals.borrow_mut().record_unwritten_frames(frame_ends.len() as u64, is_reliable, error);
+                let (frame_count, is_reliable) = (chunk.frames.len() as u64, chunk.count_reliable_frames() > 0);
+                let receipts = chunk.frames.into_iter().filter_map(|frame| frame.receipt);
+                if let Err(error) = issue_receipts(output.send_packets(&chunk.bytes).await, receipts) {
+                    self.refuse_frames(frame_count, is_reliable, error, totals);
                     self.multiplexer = Multiplexer::default();
                 }
             }
             _ => {}
         }
         Ok(())
+    }
+
+    /// Returns when a write has failed after [`flush`](Self::flush) had returned. [`close`](Self::close) has the error.
+    pub async fn wait_for_failure(&self) {
+        if let Destination::Stdout(output) = &self.destination {
+            output.wait_for_failure().await
+        } else {
+            pending().await
+        }
     }
 
     /// Waits until every frame is written.

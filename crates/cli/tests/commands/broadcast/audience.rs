@@ -89,6 +89,34 @@ fn captions_of_a_file_leave_the_output_unchanged() {
 }
 
 #[test]
+fn every_cue_of_consecutive_writers_and_of_a_burst_arrives() {
+    let cluster = Cluster::start(1, 1);
+    create_pipe(&cluster, "captions");
+    let publisher = cluster.start_publisher("--video-kbps 0 --captions captions");
+    let viewer = cluster.start_viewer("ada", "--captions");
+    viewer.wait_for_state("playing");
+    write_pipe(&cluster, "captions", "00:00.000 --> 10:00.000\n");
+    write_pipe(&cluster, "captions", "The motion has\n \npassed by < 1%\n\n");
+    let texts = Vec::from_iter((0..200).map(|index| index.to_string()));
+    texts.iter().for_each(|text| write_pipe(&cluster, "captions", &format!("00:00.000 --> 10:00.000\n{text}\n\n")));
+    viewer.wait_for_stderr("\"text\":\"199\"");
+    let events = viewer.get_events("caption");
+    let received = Vec::from_iter(events.iter().map(|event| event["text"].as_str().unwrap()));
+    assert_eq!(received[0], "The motion has\npassed by < 1%");
+    assert_eq!(received[1..], texts, "{}", publisher.get_stderr());
+}
+
+#[test]
+fn cue_between_two_slides_arrives() {
+    let cluster = Cluster::start(1, 1);
+    cluster.write_file("captions.vtt", "WEBVTT\n\n00:01.000 --> 59:00.000\nFirst slide\n");
+    let mut publisher = cluster.start_publisher("--input - --captions captions.vtt");
+    let viewer = cluster.start_viewer("ada", "--captions");
+    publisher.write_stdin(&[3, 0, 0, 1, b'K']);
+    viewer.wait_for_stderr("First slide");
+}
+
+#[test]
 fn unusable_flags_fail_before_any_traffic() {
     let cluster = Cluster::create(1, 1);
     cluster.write_file("subrip.srt", "1\n00:00:01,000 --> 00:00:02,000\nText\n");

@@ -131,11 +131,30 @@ fn listener_with_a_blocked_output_stops_its_encoder_at_the_hang_up() {
 }
 
 #[test]
+fn caller_with_a_blocked_output_stops_a_silent_encoder_at_the_hang_up() {
+    let cluster = start_cluster();
+    let mut listener =
+        spawn_sender(&cluster, "call listen", r"while printf '\0\1\0\0%65536s'; do echo >> frames; done");
+    let arguments = "call dial source.invite --output - --input-command ./encoder";
+    cluster.write_file("encoder", "echo $$ >> runs; exec sleep 600");
+    cluster.create_command("chmod", "+x encoder").status().unwrap();
+    let (caller, _reader) = cluster.spawn_with_pipe(arguments, 1);
+    let is_blocked =
+        || caller.get_progress("received_frame_count") >= 3 && !list_process_ids(&cluster, "runs").is_empty();
+    wait_until(is_blocked, || caller.get_stderr());
+    wait_until(|| list_process_ids(&cluster, "frames").len() >= 30, || listener.get_stderr());
+    listener.send_signal(Signal::Terminate);
+    wait_for_end_of_processes(&cluster);
+}
+
+#[test]
 fn encoder_in_its_own_process_group_ends_with_the_call() {
     for (signal, expected_code) in [(Signal::Terminate, 0), (Signal::Kill, -1)] {
         let cluster = start_cluster();
         let _listener = cluster.spawn_process("call listen");
-        let script = format!("setsid {DETACHED_CHILD} timeout 600 sh -c 'echo $$ >> runs; exec sleep 600' | cat");
+        let script = format!(
+            "(env -i setsid {DETACHED_CHILD}); env -i timeout 600 sh -c 'echo $$ >> runs; exec sleep 600' | cat"
+        );
         let mut caller = spawn_sender(&cluster, "call dial source.invite", &script);
         let is_running = || ["runs", "children"].iter().all(|name| !list_process_ids(&cluster, name).is_empty());
         wait_until(is_running, || caller.get_stderr());
@@ -146,14 +165,16 @@ fn encoder_in_its_own_process_group_ends_with_the_call() {
 }
 
 #[test]
-fn reliable_frame_that_the_output_refuses_fails_its_receiver() {
+fn reliable_frame_that_the_output_refuses_fails_both_parties() {
     for track in [0, 1] {
         let cluster = start_cluster();
-        let _listener =
+        let mut listener =
             spawn_sender(&cluster, "call listen --input-mode file", &format!(r"printf '\{track}\0\0\4text'"));
         let mut caller = cluster.spawn_process("call dial source.invite --output - --output-format mpegts");
         caller.assert_exit(3);
         caller.wait_for_stderr("not written whole");
+        listener.send_signal(Signal::Terminate);
+        listener.assert_exit(3);
     }
 }
 

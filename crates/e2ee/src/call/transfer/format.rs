@@ -132,6 +132,7 @@ pub fn decode_record(mut record: Bytes, carrier: &ReceivedFrame) -> Option<(Rece
         description: sent.description,
         position,
         timestamp_ms,
+        expiry: blindrelay_proto::Instant::MAX,
     };
     Some((frame, trailer.reliable_count))
 }

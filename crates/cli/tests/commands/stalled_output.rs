@@ -1,0 +1,30 @@
+//! A reader of `--output -` that stalls gets all data, and no backlog of live media.
+
+use std::io::Read;
+use std::time::Duration;
+
+use crate::support::Cluster;
+
+#[test]
+fn live_audio_expires_while_the_reader_stalls_and_data_waits() {
+    let cluster = Cluster::start(1, 1);
+    cluster.run_command("invite create source --output source.invite");
+    let (mut listener, mut reader) = cluster.spawn_with_pipe("call listen --video-kbps 0 --output -", 1);
+    let mut caller = cluster.spawn_process("call dial source.invite --input - --input-mode live");
+    caller.wait_for_state("connected");
+    for _ in 0..100 {
+        caller.write_stdin(b"\x01\0\0\x01a");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    caller.write_stdin(b"\0\0\0\x01d");
+    // Frames are handled in order, so the data frame is confirmed only after all audio has been written or has expired.
+    caller.wait_for_exit();
+    listener.wait_for_state("ended");
+    listener.terminate();
+    let mut output = Vec::new();
+    reader.read_to_end(&mut output).unwrap();
+    let [received_count, unwritten_count] = ["received_frame_count", "unwritten_frame_count"]
+        .map(|field| listener.get_events("summary")[0][field].as_u64().unwrap() as usize);
+    assert!(output.ends_with(b"\0\0\0\x01d") && unwritten_count > 0, "{}", listener.get_stderr());
+    assert_eq!(output.len() / 5 + unwritten_count, received_count);
+}
