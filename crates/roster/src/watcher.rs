@@ -147,7 +147,7 @@ impl RosterWatcher {
         self.registration.is_test_data = is_test_data;
     }
 
-    /// Returns whether test data waits for a publisher of media to end.
+    /// Returns whether test data, or a registration with [`Takeover::AfterEnd`], waits for a publisher of media to end.
     pub fn is_yielding(&self) -> bool {
         self.registration.is_yielding()
     }

@@ -39,7 +39,7 @@ impl PublisherNode {
     }
 
     fn handle_supersession(&mut self, now: Instant) {
-        if self.takeover == Takeover::AfterSilence && !self.has_ended() {
+        if self.takeover != Takeover::Immediate && !self.has_ended() {
             self.return_to_standby(now);
         } else {
             self.end(now, PublisherEnd::Superseded);
@@ -80,7 +80,7 @@ impl PublisherNode {
         let has_relay = now.instant < last_served_at + STATE_TIMEOUT;
         self.watcher.set_has_relay(has_relay);
         let is_useless = self.is_registering && !has_relay;
-        if is_useless && self.takeover == Takeover::AfterSilence && !self.has_ended() {
+        if is_useless && self.takeover != Takeover::Immediate && !self.has_ended() {
             // The roster stops hearing the incarnation, so a standby that has a relay takes over.
             self.return_to_standby(now.instant);
         }

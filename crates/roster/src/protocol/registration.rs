@@ -37,6 +37,8 @@ pub enum Takeover {
     Immediate,
     /// Once a majority of the roster has not heard from the current one for 1 s. This makes a standby.
     AfterSilence,
+    /// Like `AfterSilence`, but a publisher of media must also have stated its end.
+    AfterEnd,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -242,9 +244,10 @@ impl Registration {
         self.takeover.is_some() && self.is_roster_reachable(now)
     }
 
-    /// Returns whether test data waits for a majority to report that the channel has no publisher of media.
+    /// Returns whether the registration waits for a majority to report that the channel has no publisher of media.
     pub fn is_yielding(&self) -> bool {
-        self.is_test_data && !self.has_taken_over() && self.without_media.len() < get_majority(self.node_count)
+        let requires_end = self.is_test_data || self.takeover == Some(Takeover::AfterEnd);
+        requires_end && !self.has_taken_over() && self.without_media.len() < get_majority(self.node_count)
     }
 
     /// Returns whether a majority has replied after `time`.
