@@ -35,8 +35,8 @@ build_site() {
     echo "$site_directory"
 }
 
-shared_paths=({connector,dom,driver,site,tunnels,video-track}.js)
-build_site viewer viewer player "${shared_paths[@]}" index.html style.css viewer {audio-track,controls,main,page-state,playback,states,timeline,worker}.js
+shared_paths=({connector,dom,driver,site,start-time,tunnels,video-track}.js)
+build_site viewer viewer player "${shared_paths[@]}" index.html style.css viewer {audio-output,audio-track,controls,main,page-state,playback,states,timeline,worker}.js
 build_site source source/module call "${shared_paths[@]}" rpc.js call media source
 build_site desk desk/module desk "${shared_paths[@]}" rpc.js storage.js call credential media desk
 build_site studio studio/module studio "${shared_paths[@]}" rpc.js storage.js call credential media studio

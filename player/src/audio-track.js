@@ -1,13 +1,13 @@
-// Decodes audio and schedules it without gaps. While it plays, its position is the clock of the video.
+// Decodes and plays audio. While it plays, its position is the clock of the video.
 
 /** @import { AudioEvent, Statistics } from "./messages.js" */
 
-/** Audio is scheduled this far ahead, beyond the output's latency. */
-const LOOKAHEAD_MS = 150;
-/** Packets stay contiguous, despite jitter of their timestamps, until the output has drifted this far from the timeline. */
-const MAX_DRIFT_MS = 80;
+import { AudioOutput } from "./audio-output.js";
+
 /** The most packets that wait: 10 s of Opus's shortest. */
 const MAX_QUEUED_COUNT = 4000;
+/** Bounds the contexts of a stream whose sample rate changes with every packet. */
+const MAX_OUTPUT_COUNT = 4;
 
 export class AudioTrack {
   /** @type {AudioDecoder | undefined} */
@@ -20,15 +20,11 @@ export class AudioTrack {
    * @type {number[]}
    */
   #decodingTimes = [];
-  /** @type {{ time: number, buffer: AudioBuffer }[]} */
-  #queue = [];
-  /** @type {{ context: AudioContext, gain: GainNode } | undefined} */
-  #output;
   /**
-   * The scheduled packets. `start` and `end` are on the context's clock, in ms.
-   * @type {{ time: number, start: number, end: number, source: AudioBufferSourceNode }[]}
+   * Oldest first. After a change of the sample rate, the previous output stays until it has played its packets.
+   * @type {AudioOutput[]}
    */
-  #scheduled = [];
+  #outputs = [];
   #gain = 1;
   #statistics;
 
@@ -39,22 +35,24 @@ export class AudioTrack {
 
   /** Whether the browser withholds sound until the user acts. */
   get isBlocked() {
-    return this.#output !== undefined && this.#output.context.state !== "running";
+    return this.#outputs.length > 0 && this.#outputs.every(({ context }) => context.state !== "running");
   }
 
   get isQueueFull() {
-    return this.#decodingTimes.length + this.#queue.length >= MAX_QUEUED_COUNT;
+    return (
+      this.#outputs.reduce((count, { queue }) => count + queue.length, this.#decodingTimes.length) >= MAX_QUEUED_COUNT
+    );
   }
 
   /** Must be called from a user's action. */
   unblockOutput() {
-    this.#output?.context.resume();
+    this.#outputs.forEach(({ context }) => context.resume());
   }
 
   /** @param {number} gain */
   setGain(gain) {
     this.#gain = gain;
-    this.#output?.gain.gain.setTargetAtTime(gain, this.#output.context.currentTime, 0.01);
+    this.#outputs.forEach((output) => output.setGain(gain));
   }
 
   /** @param {AudioEvent} packet */
@@ -62,7 +60,10 @@ export class AudioTrack {
     this.#statistics.receivedAudioCount += 1;
     const configText = JSON.stringify(config);
     if (configText !== this.#configText) {
-      this.#closeDecoder();
+      // Unlike `close`, it first outputs the packets that the decoder has.
+      if (this.#decoder && this.#decoder.state !== "closed") {
+        this.#decoder.configure(config);
+      }
       this.#configText = configText;
       this.unsupportedCodec = typeof AudioDecoder === "function" ? "" : config.codec;
     }
@@ -80,8 +81,7 @@ export class AudioTrack {
 
   discardMedia() {
     this.#closeDecoder();
-    this.#queue = [];
-    this.#scheduled.splice(0).forEach(({ source }) => source.stop());
+    this.#outputs.forEach((output) => output.discardMedia());
   }
 
   /**
@@ -90,56 +90,13 @@ export class AudioTrack {
    * @param {number} now
    */
   advance(position, now) {
-    const context = this.#output?.context;
-    const { contextTime = 0, performanceTime = 0 } = context?.getOutputTimestamp() ?? {};
-    if (!this.#output || context?.state !== "running" || performanceTime === 0) {
-      this.#queue = this.#queue.filter(({ time }) => time > position);
-      return undefined;
+    const audibleTimes = this.#outputs.map((output) => output.advance(position, now));
+    const [oldest, next] = this.#outputs;
+    if (next && oldest?.queue.length === 0 && audibleTimes[0] === undefined) {
+      this.#outputs.shift();
+      oldest.context.close();
     }
-    const renderedTime = context.currentTime * 1000;
-    // WebKitGTK states a `performanceTime` that runs ahead at twice the speed, which would stop the picture.
-    const audibleTime = Math.min(contextTime * 1000 + Math.max(now - performanceTime, 0), renderedTime);
-    for (let packet = this.#queue[0]; packet; packet = this.#queue[0]) {
-      const dueTime = audibleTime + packet.time - position;
-      if (dueTime > renderedTime + LOOKAHEAD_MS) {
-        break;
-      }
-      this.#queue.shift();
-      // A slow output, such as Bluetooth, plays later than the timeline, and the video waits for it.
-      this.#schedulePacket(this.#output, packet, dueTime + (renderedTime - audibleTime), renderedTime);
-    }
-    // The last packet stays, so that the next can continue it.
-    while (this.#scheduled.length > 1 && (this.#scheduled[0]?.end ?? Infinity) <= audibleTime) {
-      this.#scheduled.shift();
-    }
-    const audible = this.#scheduled[0];
-    if (!audible || audibleTime >= audible.end) {
-      return undefined;
-    }
-    return audible.time + audibleTime - audible.start;
-  }
-
-  /**
-   * @param {{ context: AudioContext, gain: GainNode }} output
-   * @param {{ time: number, buffer: AudioBuffer }} packet
-   * @param {number} dueTime
-   * @param {number} renderedTime
-   */
-  #schedulePacket({ context, gain }, { time, buffer }, dueTime, renderedTime) {
-    const previous = this.#scheduled.at(-1);
-    const isContiguous =
-      previous !== undefined && previous.end > renderedTime && Math.abs(previous.end - dueTime) < MAX_DRIFT_MS;
-    // A start between two samples would be interpolated, which clicks.
-    const samplesPerMs = context.sampleRate / 1000;
-    const start = isContiguous ? previous.end : Math.round(dueTime * samplesPerMs) / samplesPerMs;
-    if (start < Math.max(renderedTime, previous?.end ?? 0)) {
-      return;
-    }
-    const source = new AudioBufferSourceNode(context, { buffer });
-    source.connect(gain);
-    source.start(start / 1000);
-    this.#scheduled.push({ time, start, end: start + buffer.length / samplesPerMs, source });
-    this.#statistics.playedAudioCount += 1;
+    return audibleTimes.findLast((time) => time !== undefined);
   }
 
   /** @param {AudioDecoderConfig} config */
@@ -150,9 +107,11 @@ export class AudioTrack {
         this.#statistics.decoderErrorCount += 1;
         this.#closeDecoder();
         // Browsers differ in the error that they report for a codec which they lack.
-        const { supported } = await AudioDecoder.isConfigSupported(config);
-        if (!supported && JSON.stringify(config) === this.#configText) {
-          this.unsupportedCodec = config.codec;
+        const configText = this.#configText;
+        const newestConfig = JSON.parse(configText);
+        const { supported } = await AudioDecoder.isConfigSupported(newestConfig);
+        if (!supported && configText === this.#configText) {
+          this.unsupportedCodec = newestConfig.codec;
         }
       },
     });
@@ -175,16 +134,12 @@ export class AudioTrack {
     for (let planeIndex = 0; planeIndex < numberOfChannels; planeIndex++) {
       data.copyTo(buffer.getChannelData(planeIndex), { planeIndex, format: "f32-planar" });
     }
-    this.#queue.push({ time: this.#decodingTimes.shift() ?? data.timestamp / 1000, buffer });
+    if (this.#outputs.at(-1)?.context.sampleRate !== sampleRate) {
+      this.#outputs.push(new AudioOutput(sampleRate, this.#gain, this.#statistics));
+      this.#outputs.splice(0, this.#outputs.length - MAX_OUTPUT_COUNT).forEach(({ context }) => context.close());
+    }
+    this.#outputs.at(-1)?.queue.push({ time: this.#decodingTimes.shift() ?? data.timestamp / 1000, buffer });
     data.close();
     this.#statistics.decodedAudioCount += 1;
-    // Resampling each packet alone would click, so the context runs at the stream's rate.
-    if (this.#output?.context.sampleRate !== sampleRate) {
-      this.#output?.context.close();
-      this.#scheduled = [];
-      const context = new AudioContext({ sampleRate, latencyHint: "balanced" });
-      this.#output = { context, gain: new GainNode(context, { gain: this.#gain }) };
-      this.#output.gain.connect(context.destination);
-    }
   }
 }

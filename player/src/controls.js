@@ -111,7 +111,7 @@ export class Controls {
     } else if (key === "f" && !event.repeat) {
       toggleFullScreen();
     } else if (key === "c" && !event.repeat) {
-      getElement("caption-toggle", HTMLButtonElement).click();
+      /** @type {HTMLElement | null} */ (document.querySelector("#caption-toggle:not([hidden])"))?.click();
     } else if ((key === "arrowup" || key === "arrowdown") && event.target !== this.#quality) {
       this.#volume.valueAsNumber += key === "arrowup" ? VOLUME_STEP : -VOLUME_STEP;
       this.#setMuted(this.#isMuted && key === "arrowdown");

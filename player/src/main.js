@@ -7,6 +7,7 @@ import { decodeEscapes, getElement, setShown, setText } from "./dom.js";
 import { PageState } from "./page-state.js";
 import { Playback } from "./playback.js";
 import { RETRY_INTERVAL_MS, isClockAhead, sleepWithJitter } from "./site.js";
+import { isStartTimeShown } from "./start-time.js";
 import { TICKET_STATES } from "./states.js";
 import { applyBranding, loadSettings } from "./viewer/branding.js";
 import { CaptionView } from "./viewer/caption-view.js";
@@ -16,8 +17,6 @@ import { findZone } from "./viewer/settings.js";
 import { getText, translatePage } from "./viewer/texts.js";
 
 const PAGE_UPDATE_INTERVAL_MS = 250;
-/** An older start time is not shown, because the broadcast has probably only paused. */
-const MAX_START_DELAY_MS = 15 * 60_000;
 /** @type {Record<string, string>} */
 const CARRIER_TEXTS = { webtransport: "WebTransport (UDP)", websocket: "WebSocket (TCP)" };
 
@@ -71,10 +70,17 @@ function setState(name, isFinal) {
   if (state.isFinal) {
     return;
   }
+  if (state.hasBroadcastEnded) {
+    // The next broadcast must not start with it.
+    playback.video.clearPicture();
+  }
   state.setViewerState(name, isFinal);
+  if (isFinal || state.hasBroadcastEnded) {
+    captions.clear();
+  }
   if (isFinal) {
     info = EMPTY_INFO;
-    captions.clear();
+    questions.close();
     playback.discardMedia();
     playback.video.clearPicture();
     exitFullScreen();
@@ -95,7 +101,7 @@ async function checkClock() {
 
 /** @param {number} startTime */
 function describeStartTime(startTime) {
-  if (Date.now() > startTime + MAX_START_DELAY_MS) {
+  if (!isStartTimeShown(startTime)) {
     return "";
   }
   const isToday = new Date(startTime).toDateString() === new Date().toDateString();
@@ -109,7 +115,7 @@ function describeStartTime(startTime) {
  * @param {string} name The shown state.
  */
 function updateInfo(name) {
-  const isRunning = name !== "broadcast-ended" && !state.isFinal;
+  const isRunning = !state.hasBroadcastEnded && !state.isFinal;
   setText("title", info.title);
   setText("shown-text", info.shownQuestion ?? "");
   setShown("shown-question", isRunning && info.shownQuestion !== undefined);
@@ -123,6 +129,9 @@ function updatePage() {
   const { isPlaying, tracks } = state;
   const videoFormat = unsupportedFormats.video || playback.video.unsupportedCodec;
   const audioFormat = unsupportedFormats.stream ? "" : unsupportedFormats.audio || playback.audio.unsupportedCodec;
+  if (name === "waiting" && playback.video.hasPicture) {
+    playback.video.clearPicture();
+  }
   document.body.dataset.state = name;
   setText("heading", (name === "waiting" && info.title) || getText(name) || name);
   const sentences = [
@@ -156,7 +165,11 @@ function handleEvent(event) {
     case "video":
       unsupportedFormats[event.type] = "";
       unsupportedFormats.stream = "";
+      state.hasStarted = true;
       return playback.addFrame(event);
+    case "incarnation":
+      state.handleIncarnation();
+      return captions.clear();
     case "state":
       return setState(event.name === "no-ticket" && location.hash ? "damaged-ticket" : event.name, event.isFinal);
     case "info":
@@ -240,7 +253,8 @@ function startWorker() {
 getElement("ticket-form", HTMLFormElement).onsubmit = (event) => {
   event.preventDefault();
   const text = decodeEscapes(getElement("ticket", HTMLTextAreaElement).value);
-  location.hash = encodeURIComponent(text.trim().replace(/^\S*#/, "") || text);
+  // As in the address bar, the fragment starts at the URL's first "#".
+  location.hash = encodeURIComponent(text.trim().replace(/^([^\s#]*[./][^\s#]*)?#/, "") || text);
 };
 getElement("ticket", HTMLTextAreaElement).onkeydown = (event) => {
   if (event.key === "Enter" && !event.isComposing) {

@@ -35,6 +35,7 @@ export type PageEvent =
   | VideoEvent
   | InfoEvent
   | CaptionEvent
+  | { type: "incarnation" }
   | { type: "question"; state: string }
   | { type: "state"; name: string; isFinal: boolean }
   | { type: "carrier"; name: string }

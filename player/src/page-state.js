@@ -25,8 +25,10 @@ export class PageState {
   tracks = { hasAudio: true, hasVideo: true };
   /** Whether the publisher states a title or a start time. */
   isAnnounced = false;
-  /** Whether the current broadcast has had frames. */
-  #hasStarted = false;
+  /** Whether the current publisher has sent media. */
+  hasStarted = false;
+  /** Whether the page has shown the current publisher's announcement. */
+  #wasWaiting = false;
   #isVideoOff = false;
   /** When the user last turned the video on. */
   #videoOnTime = -Infinity;
@@ -53,8 +55,17 @@ export class PageState {
         this.#stalePictureTime = now;
       }
     }
-    this.#hasStarted = name === "playing" || (this.#hasStarted && name !== "broadcast-ended");
+    this.hasStarted ||= name === "playing";
     [this.#name, this.#since, this.isFinal] = [name, now, isFinal];
+  }
+
+  /** Forgets what the previous publisher has sent. */
+  handleIncarnation() {
+    [this.hasStarted, this.#wasWaiting] = [false, false];
+  }
+
+  get hasBroadcastEnded() {
+    return this.#name === "broadcast-ended";
   }
 
   /** @param {boolean} isOff */
@@ -78,6 +89,9 @@ export class PageState {
     if (this.#name === "loading" && now >= LOAD_TIMEOUT_MS) {
       return "site-unavailable";
     }
+    if (this.hasBroadcastEnded && this.#wasWaiting && !this.hasStarted) {
+      return "broadcast-cancelled";
+    }
     if (this.isPlaying) {
       return this.#getPlayingName(now);
     }
@@ -95,7 +109,8 @@ export class PageState {
     if (now < this.#reconnectionTime + RESUME_TIMEOUT_MS) {
       return "reconnecting";
     }
-    if (this.isAnnounced && !this.#hasStarted) {
+    if (this.isAnnounced && !this.hasStarted) {
+      this.#wasWaiting = true;
       return "waiting";
     }
     // Without audio, no frame arrives while the video is off. The viewer is "connecting" if the publisher keeps sending.

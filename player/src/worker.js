@@ -42,7 +42,11 @@ async function startViewer(ticket) {
   const loading = fetchFile("viewer_bg.wasm").then((bytes) => loadModule({ module_or_path: bytes }));
   let [manifest] = await Promise.all([fetchManifest(), loading]);
   await Promise.race([zoneArrival, sleepWithJitter(MAX_ZONE_DELAY_MS)]);
-  createViewer(ticket, manifest);
+  while (!tryCreateViewer(ticket, manifest)) {
+    handleEvents([{ type: "state", name: "unknown-issuer", isFinal: false }]);
+    await sleepWithJitter(MANIFEST_REFRESH_INTERVAL_MS);
+    manifest = await fetchManifest();
+  }
   while (!hasEnded) {
     await sleepWithJitter(MANIFEST_REFRESH_INTERVAL_MS);
     const newManifest = STATES_WITHOUT_RELAY.includes(stateName) ? await fetchManifest() : manifest;
@@ -65,6 +69,23 @@ function updateManifest(ticket, manifest) {
     createViewer(ticket, manifest);
   } catch {
     // The new file is unusable, so the previous viewer keeps trying.
+  }
+}
+
+/**
+ * Returns false if `manifest` lacks the issuer of a short link, which a newer one may have.
+ * @param {string} ticket
+ * @param {string} manifest
+ */
+function tryCreateViewer(ticket, manifest) {
+  try {
+    createViewer(ticket, manifest);
+    return true;
+  } catch (error) {
+    if (error !== "unknown-issuer") {
+      throw error;
+    }
+    return false;
   }
 }
 

@@ -10,6 +10,7 @@ import { test } from "node:test";
 
 import { PlayerPage, launchBrowser } from "./browser.js";
 import { Cluster, waitUntil } from "./cluster.js";
+import { askQuestion } from "./studio-page.js";
 
 /** @import { AddressInfo } from "node:net" */
 /** @import { TestContext } from "node:test" */
@@ -136,4 +137,43 @@ test("a subscriber waits, asks and reads captions on a branded page, and in a me
   );
   await unlisted.frameLocator("iframe").getByText("Abo verlängern").waitFor();
   assert.deepEqual(await listMessages(unlisted), []);
+});
+
+test("a question leaves the picture its size on a phone, and its form goes with the subscriber", async (context) => {
+  const [cluster, browser] = [new Cluster(), await launchBrowser()];
+  context.after(() => Promise.all([browser.close(), cluster.stop()]));
+  await cluster.start(1);
+  const commandPath = join(cluster.directory, "commands");
+  execFileSync("mkfifo", [commandPath]);
+  await writeFile(join(cluster.directory, "go"), "");
+  const flags = "--title Budget --questions --moderation-input commands".split(" ");
+  const publisher = cluster.startCommand("publish", ...flags, "--input-command", ENCODER);
+  const player = await PlayerPage.open(browser, await cluster.createLink("ada"));
+  const { page } = player;
+  await askQuestion(player, "Who signed it? ".repeat(20), "has received");
+  await writeFile(commandPath, "show 1\n");
+  await player.waitForText("#shown-text", "Who signed it?");
+  for (const viewport of [
+    { width: 720, height: 390 },
+    { width: 568, height: 320 },
+    { width: 320, height: 568 },
+  ]) {
+    await page.setViewportSize(viewport);
+    await player.waitForState("playing", "Live");
+    await saveScreenshot(page, `question-${viewport.width}`);
+    const height = (await page.locator("#stage").boundingBox())?.height;
+    assert.ok(Number(height) >= 175, `the picture has ${height} px at ${JSON.stringify(viewport)}`);
+  }
+
+  await page.fill("#question", "And when?");
+  await player.waitForText("#question-state", "The editor gets it");
+
+  const removed = await PlayerPage.open(browser, await cluster.createLink("bob"));
+  await removed.waitForProgress();
+  await publisher.stopProcess();
+  await askQuestion(removed, "And when?", "Sending");
+  await cluster.runCommand("subscriber remove bob@example.org --channel news --timeout 60s");
+  await cluster.startPublisher();
+  await removed.waitForState("removed", "You were removed");
+  assert.equal(await removed.page.isVisible("#question-form"), false);
 });

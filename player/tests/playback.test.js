@@ -1,4 +1,4 @@
-// Playback on a simulated clock, with decoders that output at once.
+// Playback on a simulated clock, with fake decoders.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
@@ -87,11 +87,31 @@ test("a change of the audio format loses no packet", () => {
   assert.equal(simulation.listAudioStarts().length, DURATION_MS / PACKET_DURATION_MS);
 });
 
+test("a change of the audio format within a burst of packets leaves no gap", () => {
+  const [burstMs, changeMs] = [200, 10_180];
+  for (const [channelCount, sampleRate] of [
+    [2, 48_000],
+    [1, 44_100],
+    [2, 16_000],
+  ]) {
+    const simulation = new Simulation();
+    for (let time = 0; time < DURATION_MS; time += PACKET_DURATION_MS) {
+      simulation.advanceUntil(time - (time % burstMs));
+      simulation.playback.addFrame(time < changeMs ? createPacket(time) : createPacket(time, channelCount, sampleRate));
+    }
+    simulation.advanceUntil(DURATION_MS + 1000);
+    const starts = simulation.listAudioStarts().sort((first, second) => first - second);
+    const gapMs = Math.max(...starts.slice(1).map((start, index) => start - Number(starts[index])));
+    assert.deepEqual([starts.length, Math.round(gapMs)], [DURATION_MS / PACKET_DURATION_MS, PACKET_DURATION_MS]);
+  }
+});
+
 test("gapless audio whose timestamps have jitter is played whole", () => {
   const simulation = new Simulation();
   for (let index = 0; index < 500; index++) {
     simulation.now = 1 + index * PACKET_DURATION_MS;
     simulation.playback.audio.addPacket(createPacket(simulation.now + ((index * 7) % 16)));
+    simulation.runTasks();
     simulation.playback.audio.advance(simulation.now - 100, simulation.now);
   }
   assert.equal(simulation.listAudioStarts().length, 500);

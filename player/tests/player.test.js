@@ -363,9 +363,15 @@ test("a short link plays, and one whose issuer the site's manifest lacks is expl
 
   await player.page.goto(link.slice(0, -1));
   await player.waitForState("damaged-ticket", "This link is incomplete or damaged");
+  const [manifest, expiredLink] = [await readFile(manifestPath), await cluster.createLink("bob", "--valid-for 5s")];
   await writeFile(manifestPath, earlierManifest);
   await player.page.goto(link);
   await player.waitForState("unknown-issuer", "This site does not know this link");
+  // The manifest also lacks an issuer whose credential has expired.
+  const expiredPlayer = await openPlayer(context, expiredLink);
+  await expiredPlayer.waitForState("expired", "This link has expired");
+  await writeFile(manifestPath, manifest);
+  await player.waitForPicture(180, "rb");
 });
 
 test("a web server that runs as another user can read a copy of the signed manifest", async (context) => {
@@ -378,6 +384,7 @@ test("the link and the ffmpeg command that dev prints work together", async (con
   context.after(() => dev.stopProcess("SIGTERM"));
   await dev.waitForOutput("}\n");
   const result = JSON.parse(dev.output.trim().split("\n").at(-1) ?? "");
+  const firstManifest = await readFile(join(result.directory, "manifest"), "utf8");
   // The shell's children would outlive it, so they get a process group that the test can signal.
   const encoder = new Process("setsid", ["bash", "-c", result.encoder_command], ".");
   context.after(() => process.kill(-Number(encoder.child.pid), "SIGKILL"));
@@ -392,4 +399,10 @@ test("the link and the ffmpeg command that dev prints work together", async (con
     return /** @type {{ role: string, viewer_count: number }[]} */ (JSON.parse(status.output).nodes);
   };
   await waitUntil(listNodes, (nodes) => nodes.some((node) => node.role === "distributor" && node.viewer_count === 1));
+
+  // Short links need the newest manifest.
+  await new Process(BINARY, ["manifest", "sign", "hosts.txt"], result.directory).exit;
+  const servedManifest = await (await fetch(new URL("manifest", result.link))).text();
+  assert.notEqual(servedManifest, firstManifest);
+  assert.equal(servedManifest, await readFile(join(result.directory, "manifest"), "utf8"));
 });

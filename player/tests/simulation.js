@@ -1,4 +1,4 @@
-// A page's playback on a simulated clock, with decoders that output at once.
+// A page's playback on a simulated clock, with fake decoders.
 
 import { Playback } from "../src/playback.js";
 
@@ -6,6 +6,8 @@ import { Playback } from "../src/playback.js";
 
 export const PACKET_DURATION_MS = 20;
 const TICK_INTERVAL_MS = 5;
+/** @type {(() => unknown)[]} */
+const pendingTasks = [];
 
 export class FakeVideoDecoder {
   decodeQueueSize = 0;
@@ -19,16 +21,36 @@ export class FakeVideoDecoder {
 }
 
 class FakeAudioDecoder {
+  state = "configured";
+  /** @type {AudioDecoderConfig | undefined} */
+  #config;
   /** @param {{ output(data: object): void }} callbacks */
   constructor({ output }) {
-    this.decode = () => output({ numberOfChannels: 0, sampleRate: 48_000, close() {} });
+    // As in a browser, the output comes in a later task, and `close` discards it.
+    this.decode = () => {
+      const data = { numberOfChannels: 0, sampleRate: this.#config?.sampleRate, close() {} };
+      pendingTasks.push(() => this.state === "closed" || output(data));
+    };
   }
-  configure() {}
+  /** @param {AudioDecoderConfig} config */
+  configure(config) {
+    this.#config = config;
+  }
+  close() {
+    this.state = "closed";
+  }
 }
 
 export class FakeAudioContext {
   state = "running";
-  sampleRate = 48_000;
+  /** @param {{ sampleRate: number }} options */
+  constructor({ sampleRate }) {
+    this.sampleRate = sampleRate;
+  }
+  close() {
+    this.state = "closed";
+    [...FakeAudioNode.startTimes.keys()].forEach((source) => source.context === this && source.stop());
+  }
   getOutputTimestamp() {
     return { contextTime: this.currentTime, performanceTime: performance.now() };
   }
@@ -44,7 +66,11 @@ class FakeAudioNode {
    * @type {Map<FakeAudioNode, number>}
    */
   static startTimes = new Map();
-  length = 48 * PACKET_DURATION_MS;
+  /** @param {{ sampleRate: number }} context For a buffer, its options. */
+  constructor(context) {
+    this.context = context;
+    this.length = (context.sampleRate / 1000) * PACKET_DURATION_MS;
+  }
   connect() {}
   /** @param {number} seconds */
   start(seconds) {
@@ -84,8 +110,8 @@ export function createPicture(presentationMs, decodeMs, isKeyframe) {
  * @param {number} presentationMs
  * @returns {AudioEvent}
  */
-export function createPacket(presentationMs, numberOfChannels = 1) {
-  const config = { codec: "opus", sampleRate: 48_000, numberOfChannels };
+export function createPacket(presentationMs, numberOfChannels = 1, sampleRate = 48_000) {
+  const config = { codec: "opus", sampleRate, numberOfChannels };
   return { type: "audio", timestamp: presentationMs * 1000, config, data: new Uint8Array() };
 }
 
@@ -98,6 +124,7 @@ export class Simulation {
   constructor() {
     performance.now = () => this.now;
     FakeAudioNode.startTimes.clear();
+    pendingTasks.length = 0;
     /** @param {VideoFrame} frame */
     const drawImage = ({ timestamp }) => this.pictures.push({ drawMs: this.now, presentationMs: timestamp / 1000 });
     const canvas = /** @type {unknown} */ ({ getContext: () => ({ drawImage, clearRect() {} }) });
@@ -107,8 +134,14 @@ export class Simulation {
   /** @param {number} endMs */
   advanceUntil(endMs) {
     for (; this.now < endMs; this.now += TICK_INTERVAL_MS) {
+      this.runTasks();
       this.playback.advance();
     }
+  }
+
+  /** Lets the audio decoder output its packets. */
+  runTasks() {
+    pendingTasks.splice(0).forEach((task) => task());
   }
 
   listAudioStarts() {

@@ -296,3 +296,15 @@ testPage("a viewer who is removed in full screen leaves it", async (cluster, pla
   await player.waitForState("removed", "You were removed");
   await waitUntil(() => player.page.evaluate(() => !document.fullscreenElement), Boolean);
 });
+
+testPage("C does nothing before the first caption", async (_, { page }) => {
+  await page.keyboard.press("c");
+  assert.equal(await page.getAttribute("#caption-toggle", "aria-pressed"), "true");
+});
+
+testPage("a pasted link may have a second fragment", async (cluster, player) => {
+  await player.page.goto(cluster.siteUrl);
+  await player.page.fill("#ticket", `${await cluster.createLink("bob")}#top`);
+  await player.page.keyboard.press("Enter");
+  await player.waitForState("paused", "Paused");
+});

@@ -3,38 +3,15 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 
-import { PlayerPage } from "./browser.js";
 import { CallPage, LAPTOP, PASSPHRASE, PHONE, REPORTER, SOURCE, launchChromium } from "./call-page.js";
-import { BINARY, Cluster, PLAYER_DIRECTORY, Process, waitUntil } from "./cluster.js";
-import { StudioPage } from "./studio-page.js";
+import { BINARY, PLAYER_DIRECTORY, Process, waitUntil } from "./cluster.js";
+import { StudioPage, askQuestion, openPlayer, startStudioCluster } from "./studio-page.js";
 
-/** @import { TestContext } from "node:test" */
+/** @import { PlayerPage } from "./browser.js" */
 
 const [EDITOR, GUEST] = [REPORTER, SOURCE];
 const browser = await launchChromium(EDITOR);
 after(() => browser.close());
-
-/** @param {TestContext} context */
-async function startStudioCluster(context) {
-  const cluster = new Cluster();
-  context.after(() => cluster.stop());
-  Object.assign(cluster, { hasStudio: true, hasGateways: false, distributorCount: 1 });
-  await cluster.start(1);
-  await cluster.startCallSites();
-  return cluster;
-}
-
-/**
- * @param {TestContext} context
- * @param {string} link
- */
-async function openPlayer(context, link) {
-  const player = await PlayerPage.open(browser, link);
-  context.after(() => player.page.close());
-  // A browser plays sound only after a user's action.
-  await player.page.mouse.click(1, 1);
-  return player;
-}
 
 /**
  * @param {PlayerPage} player
@@ -69,7 +46,7 @@ test("the studio of `dev` announces, takes questions, and sends its media and ca
   const result = JSON.parse(String(dev.output.split("\n").find((line) => line.includes("studio_link"))));
   const studio = (await StudioPage.open(browser, result.studio_link, LAPTOP)).closeAfter(context);
   studio.page.on("dialog", (dialog) => dialog.accept());
-  const player = await openPlayer(context, result.link);
+  const player = await openPlayer(context, browser, result.link);
   await studio.pressButton("Open the studio");
   await studio.page.getByLabel("Title", { exact: true }).fill("The budget");
   await studio.page.getByLabel("Start time").fill("2099-03-04T18:30");
@@ -105,7 +82,12 @@ test("the studio of `dev` announces, takes questions, and sends its media and ca
   await studio.saveScreenshot("question");
 
   // The texts outlast a reload, and are stored only as ciphertext.
-  assert.doesNotMatch(await studio.page.evaluate(() => JSON.stringify(localStorage)), /budget|signed/);
+  const storedText = await studio.page.evaluate(async (url) => {
+    const records = await Promise.all(["session", "notes"].map((await import(url)).loadRecord));
+    return JSON.stringify([records, localStorage]);
+  }, "/storage.js");
+  assert.match(storedText, /sealedNotes/);
+  assert.doesNotMatch(storedText, /budget|signed/);
   await studio.page.reload();
   await studio.pressButton("Go live again");
   await studio.waitForText("#question-list .shown", question);
@@ -117,7 +99,7 @@ test("the studio of `dev` announces, takes questions, and sends its media and ca
 test("an editor replaces a broadcast, stays on air when hidden or reloaded, and ends", async (context) => {
   const cluster = await startStudioCluster(context);
   const command = await cluster.startPublisher();
-  const player = await openPlayer(context, await cluster.createLink("ada"));
+  const player = await openPlayer(context, browser, await cluster.createLink("ada"));
   const studio = (await StudioPage.openStudio(browser, cluster, installFakeScreen)).closeAfter(context);
   await studio.pressButton("Go live");
   await studio.page.setViewportSize(PHONE.viewport);
@@ -166,7 +148,7 @@ test("the studio encodes three renditions, and answers keyframe requests", async
   const cluster = await startStudioCluster(context);
   // A still picture keeps the first bitrate and its size, so every later keyframe is a requested one.
   cluster.scriptConstants = { INITIAL_BITRATE: 2e6, KEYFRAME_INTERVAL_MS: 1e9 };
-  const player = await openPlayer(context, await cluster.createLink("ada"));
+  const player = await openPlayer(context, browser, await cluster.createLink("ada"));
   const studio = (await StudioPage.openStudio(browser, cluster)).closeAfter(context);
   await studio.goLive();
   await waitForColors(player, EDITOR.colors);
@@ -189,16 +171,13 @@ test("a question behind a full list outlasts a reload, and a crash or a lock nee
   cluster.scriptConstants = { MAX_LISTED_COUNT: 1 };
   const studio = (await StudioPage.openStudio(browser, cluster)).closeAfter(context);
   await studio.pressButton("Announce");
-  const askQuestion = async (/** @type {string} */ name, /** @type {string} */ expectedState) => {
-    const player = await openPlayer(context, await cluster.createLink(name));
-    await player.page.click("#ask");
-    await player.page.fill("#question", `From ${name}`);
-    await player.page.click("#send-question");
-    await player.waitForText("#question-state", expectedState);
+  const openAsker = async (/** @type {string} */ name, /** @type {string} */ expectedState) => {
+    const player = await openPlayer(context, browser, await cluster.createLink(name));
+    await askQuestion(player, `From ${name}`, expectedState);
     return player;
   };
-  await askQuestion("ada", "has received");
-  const waiting = await askQuestion("bob", "in the queue");
+  await openAsker("ada", "has received");
+  const waiting = await openAsker("bob", "in the queue");
   await studio.waitForText("#question-state", "The list is full. Remove some to get the next. 1 more");
   await studio.reloadPage();
   await studio.pressButton("Announce again");
@@ -266,7 +245,7 @@ function takeRecord({ page }) {
 test("the audience gets a guest only on air, and the guest never hears their own voice", async (context) => {
   const [cluster, guestBrowser] = await Promise.all([startStudioCluster(context), launchChromium(GUEST)]);
   context.after(() => guestBrowser.close());
-  const player = await openPlayer(context, await cluster.createLink("ada"));
+  const player = await openPlayer(context, browser, await cluster.createLink("ada"));
   const studio = (await StudioPage.openStudio(browser, cluster)).closeAfter(context);
   const guest = await CallPage.open(guestBrowser, await studio.createLink("Grace"), LAPTOP);
   await Promise.all([player, guest].map(({ page }) => page.evaluate(installRecorder, GUEST.toneHz)));

@@ -74,3 +74,10 @@ test("a caption is shown from its presentation time, or at once if that is of an
     [],
   ]);
 });
+
+test("a long caption replaces earlier ones, which together would cover the picture", () => {
+  const track = new CaptionTrack();
+  const texts = ["a", "b", "c"].map((letter) => letter.repeat(300));
+  texts.forEach((text) => track.addCaption({ type: "caption", text, durationMs: 2000 }, 0));
+  assert.deepEqual(track.listTexts(0, 0), texts.slice(-1));
+});

@@ -10,9 +10,13 @@ use zeroize::Zeroizing;
 ///
 /// The manifest names the site's organization, so a stranger's link cannot show a broadcast under the site's origin.
 /// Its relays are tried besides the ticket's, which may all have been replaced.
-pub fn read_access(ticket_text: &str, manifest_text: &str) -> Result<(ViewerAccess, Trust), &'static str> {
+pub fn read_access(
+    ticket_text: &str,
+    manifest_text: &str,
+    now: UnixTime,
+) -> Result<(ViewerAccess, Trust), &'static str> {
     let ticket = match read_ticket(ticket_text) {
-        Err(FormatError::ManifestRequired) => Ok(expand_link(ticket_text, manifest_text)?),
+        Err(FormatError::ManifestRequired) => Ok(expand_link(ticket_text, manifest_text, now)?),
         ticket => ticket,
     };
     let mut access = ticket.map_err(|error| match error {
@@ -33,10 +37,12 @@ pub fn read_access(ticket_text: &str, manifest_text: &str) -> Result<(ViewerAcce
 }
 
 /// Returns the ticket of the short link in `text`.
-fn expand_link(text: &str, manifest_text: &str) -> Result<ViewerAccess, &'static str> {
+fn expand_link(text: &str, manifest_text: &str, now: UnixTime) -> Result<ViewerAccess, &'static str> {
     let ticket = ShortTicket::parse(text).map_err(|_| "damaged-ticket")?;
     let trust = read_manifest(manifest_text).ok_or("no-manifest")?;
-    let file = ticket.expand(&trust, &mut Entropy::from_system()).ok_or("unknown-issuer")?;
+    // A manifest omits the issuers whose credentials have expired, and with them all their tickets.
+    let state_name = if ticket.expiry() <= now { "expired" } else { "unknown-issuer" };
+    let file = ticket.expand(&trust, &mut Entropy::from_system()).ok_or(state_name)?;
     file.into_access(None).map_err(|_| "damaged-ticket")
 }
 
@@ -81,7 +87,7 @@ mod tests {
             (encode_record(Kind::Invite, 2), "invite"),
             (encode_record(Kind::Credential, 2), "not-a-ticket"),
         ] {
-            assert_eq!(read_access(&text, "").err(), Some(expected));
+            assert_eq!(read_access(&text, "", UnixTime(0)).err(), Some(expected));
         }
     }
 }

@@ -76,6 +76,8 @@ pub enum Event {
         timestamp: Option<f64>,
         duration_ms: f64,
     },
+    /// The viewer follows another publisher.
+    Incarnation,
     Question {
         state: &'static str,
     },

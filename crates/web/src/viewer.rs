@@ -2,7 +2,7 @@
 
 use blindrelay_client_core::audience::AskError;
 use blindrelay_client_core::{TrustHolder, ViewerConfig, ViewerEvent, ViewerNode};
-use blindrelay_proto::{Entropy, Reachable, Trust};
+use blindrelay_proto::{Entropy, Incarnation, Reachable, Trust, UnixTime};
 use wasm_bindgen::prelude::*;
 
 use crate::access::{read_access, read_manifest};
@@ -20,6 +20,7 @@ pub struct Viewer {
     driver: Driver,
     converter: MediaConverter,
     reported_renditions: Vec<u8>,
+    reported_incarnation: Option<Incarnation>,
 }
 
 export_tunnel_methods!(Viewer);
@@ -35,7 +36,8 @@ impl Viewer {
         has_web_transport: bool,
         zone: Option<String>,
     ) -> Result<Self, String> {
-        let (access, site_trust) = read_access(ticket_text, manifest_text)?;
+        let now = UnixTime((js_sys::Date::now() / 1000.0) as u64);
+        let (access, site_trust) = read_access(ticket_text, manifest_text, now)?;
         let mut driver = Driver::new(&access.bootstrap, has_web_transport);
         driver.enable_standby_tunnels();
         let config = ViewerConfig { access, trust: None, zone, last_position: None };
@@ -47,6 +49,7 @@ impl Viewer {
             driver,
             converter: MediaConverter::default(),
             reported_renditions: Vec::new(),
+            reported_incarnation: None,
         })
     }
 
@@ -122,6 +125,10 @@ impl Viewer {
     fn take_event(&mut self) -> Option<Event> {
         if let Some(event) = self.driver.take_event() {
             return Some(event);
+        }
+        let incarnation = self.node.receiver_mut().get_incarnation();
+        if std::mem::replace(&mut self.reported_incarnation, incarnation) != incarnation {
+            return Some(Event::Incarnation);
         }
         while let Some(event) = self.node.poll_event() {
             let event = match event {

@@ -7,9 +7,10 @@
 import { findObstacle } from "../call/states.js";
 import { getElement, setShown, setText, takeFragment } from "../dom.js";
 import { fetchFile } from "../site.js";
-import { deleteRecord, loadRecord, lockRecord } from "../storage.js";
+import { deleteAllRecords, loadRecord, lockRecord } from "../storage.js";
 import { readRecordFile } from "./record-file.js";
 
+const LOCK_QUESTION = "Lock this page? That interrupts any call or broadcast, and discards messages and unsaved files.";
 const FIELDS_MARKUP = /* HTML */ `
   <div role="status">
     <h2 id="gate-heading"></h2>
@@ -61,12 +62,21 @@ export class CredentialGate {
     getElement("forget", HTMLElement).onclick = async () => {
       if (confirm(page.removalQuestion)) {
         localStorage.clear();
-        this.showState(await deleteRecord().then(() => "set-up", String));
+        await page.discardHeldKey?.();
+        // The reload discards what the page has read of the records.
+        await deleteAllRecords().then(
+          () => location.reload(),
+          (error) => this.showState(error),
+        );
       }
     };
     getElement("lock", HTMLElement).onclick = async () => {
-      await page.discardHeldKey?.();
-      location.reload();
+      // The browser's own question would come after the key is discarded, and the page never learns its answer.
+      if (dispatchEvent(new Event("beforeunload", { cancelable: true })) || confirm(LOCK_QUESTION)) {
+        await page.discardHeldKey?.();
+        addEventListener("beforeunload", (event) => event.stopImmediatePropagation(), true);
+        location.reload();
+      }
     };
   }
 

@@ -40,13 +40,17 @@ export class AirView {
   /** Call it whenever the call's state has changed. */
   updateView() {
     this.#isOnAir &&= this.#panel.isConnected;
-    const text = this.#isOnAir
-      ? "You are on air. The audience hears you, and sees your video if it is on."
-      : "You are off air. The audience does not hear or see you.";
+    // The studio may be gone, or may still get the guest's media.
+    const isUncertain = this.#isOnAir && document.body.dataset.state !== "connected";
+    const text = isUncertain
+      ? "The connection to the studio is interrupted. If it returns, the broadcast can continue with you at once."
+      : this.#isOnAir
+        ? "You are on air. The audience hears you, and sees your video if it is on."
+        : "You are off air. The audience does not hear or see you.";
     setText("air", this.isGuest && this.#panel.isConnected ? text : "");
     getElement("air", HTMLElement).className = this.#isOnAir ? "on" : "";
     getElement("privacy", HTMLElement).classList.toggle("guest", this.isGuest);
-    const title = this.#isOnAir ? "● On air" : this.#title;
+    const title = this.#isOnAir && !isUncertain ? "● On air" : this.#title;
     setTitle(title, title);
   }
 }

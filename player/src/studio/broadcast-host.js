@@ -2,7 +2,7 @@
 
 /** @import { Content } from "../media/video-encoder.js" */
 /** @import { AirGate } from "./air-gate.js" */
-/** @import { PublisherEvent, PublisherStateEvent, Question, StatusReport } from "./messages.js" */
+/** @import { DeliveryReport, PublisherEvent, PublisherStateEvent, Question, StatusReport } from "./messages.js" */
 /** @import { Publisher } from "./module.js" */
 
 import { followManifest } from "../call/manifest-refresh.js";
@@ -13,7 +13,10 @@ import { BitrateBudget } from "./bitrate-budget.js";
 import { RenditionEncoder } from "./renditions.js";
 
 const STATUS_INTERVAL_MS = 1000;
-/** The roster reports a channel as free after 1 s without its publisher. So one that is not by this time has one. */
+const DELIVERY_POLL_INTERVAL_MS = 50;
+/** A stopped publisher has closed its links by this time. */
+const END_TIMEOUT_MS = 3000;
+/** The roster reports a channel as free 1 s after its publisher's end. So one that is not by this time has one. */
 const VACANCY_TIMEOUT_MS = 2500;
 /** No picture is captured while the link is this far behind. It exceeds the time for a keyframe of each rendition. */
 const MAX_BACKLOG_MS = 500;
@@ -59,17 +62,18 @@ export class BroadcastHost {
     startProgram: () => this.#setHasProgram(!this.#state.isEnded),
     setInfo: (/** @type {Parameters<Publisher["setInfo"]>} */ ...info) =>
       this.runCommand((publisher) => publisher.setInfo(...info)),
-    sendCaption: (/** @type {string} */ text, /** @type {number} */ durationMs) =>
-      this.runCommand((publisher) => publisher.sendCaption(text, durationMs)),
+    sendCaption: (/** @type {string} */ text, /** @type {number} */ durationMs) => this.#sendCaption(text, durationMs),
     listQuestions: () => /** @type {Question[]} */ (this.#publisher?.listQuestions() ?? []),
     confirmQuestion: (/** @type {Question} */ { asker, text }) =>
       this.runCommand((publisher) => publisher.confirmQuestion(Uint8Array.from(asker), text)),
     setMuted: (/** @type {Question["asker"]} */ asker, /** @type {boolean} */ isMuted) =>
       this.runCommand((publisher) => publisher.setMuted(Uint8Array.from(asker), isMuted)),
     takeOver: () => this.runCommand((publisher) => publisher.takeOver()),
+    /** Stops the media at once, and returns whether a relay has confirmed the end. */
     endBroadcast: () => {
       this.#setHasProgram(false);
       this.runCommand((publisher) => publisher.stop());
+      return this.#waitForDelivery(({ hasUnconfirmedEnd }) => !hasUnconfirmedEnd, END_TIMEOUT_MS);
     },
   };
 
@@ -98,6 +102,40 @@ export class BroadcastHost {
   runCommand(command) {
     this.#driver.scheduleTurn(0);
     return this.#publisher && command(this.#publisher);
+  }
+
+  /**
+   * Returns whether a relay has confirmed a frame with the caption, which is repeated for `durationMs`.
+   * @param {string} text
+   * @param {number} durationMs
+   */
+  async #sendCaption(text, durationMs) {
+    if (this.#state.name !== "live") {
+      throw "the broadcast is interrupted";
+    }
+    this.runCommand((publisher) => publisher.sendCaption(text, durationMs));
+    // The next turn gives the caption to the next frame.
+    this.#driver.runTurn();
+    /** @type {DeliveryReport} */
+    const before = this.#publisher?.getDelivery();
+    const expectedCount = before.deliveredFrameCount + before.pendingFrameCount + 1;
+    return this.#waitForDelivery(({ deliveredFrameCount }) => deliveredFrameCount >= expectedCount, durationMs);
+  }
+
+  /**
+   * Returns whether the current publisher's report has satisfied `isDelivered` within `timeoutMs`.
+   * @param {(report: DeliveryReport) => boolean} isDelivered
+   * @param {number} timeoutMs
+   */
+  async #waitForDelivery(isDelivered, timeoutMs) {
+    const [publisher, deadline] = [this.#publisher, performance.now() + timeoutMs];
+    while (publisher && publisher === this.#publisher && performance.now() < deadline) {
+      if (isDelivered(publisher.getDelivery())) {
+        return true;
+      }
+      await new Promise((resolve) => setTimeout(resolve, DELIVERY_POLL_INTERVAL_MS));
+    }
+    return false;
   }
 
   /** @param {boolean} hasProgram */
@@ -131,7 +169,13 @@ export class BroadcastHost {
       const isBacklogged = (report.uplink?.backlogMs ?? 0) > MAX_BACKLOG_MS;
       this.#program?.uplink.setBitrate(this.#program.budget.updateBitrate(now, isBacklogged, report.uplink?.loss));
       postEvents([
-        { ...report, type: "status", carrier: this.#carrier, renditions: this.#video?.listRenditions() ?? [] },
+        {
+          ...report,
+          type: "status",
+          stateName: this.#state.name,
+          carrier: this.#carrier,
+          renditions: this.#video?.listRenditions() ?? [],
+        },
       ]);
     }
   }

@@ -5,10 +5,12 @@
 /** @import { PublisherStateEvent } from "./messages.js" */
 /** @import { Session } from "./session.js" */
 
+import { guardButton } from "../call/click-guard.js";
 import { formatDuration } from "../call/panel.js";
 import { getElement, setShown, setText } from "../dom.js";
+import { setTitle } from "../media/exposure.js";
 import { session, updateSession } from "./session.js";
-import { STATE_TEXTS } from "./states.js";
+import { STATE_TEXTS, describeProgram } from "./states.js";
 
 /** No new publisher helps in these states. */
 const FINAL_STATES = ["access-expired", "credential-revoked", "foreign"];
@@ -16,9 +18,15 @@ const FINAL_STATES = ["access-expired", "credential-revoked", "foreign"];
 export class BroadcastView {
   /** Is called when `mode` or `isOnAir` may have changed. */
   onChange = () => {};
-  /** Are called when a publisher has been created, and when the editor has ended a broadcast that was on air. */
+  /** Is called when a publisher has been created. */
   onStart = () => {};
-  onEnd = () => {};
+  /**
+   * Is called when the broadcast is over. `isCompleted` means that it was on air, and that the editor has ended it.
+   * @type {(isCompleted: boolean) => Promise<boolean>} Returns when the notes are stored.
+   */
+  onEnd = async () => true;
+  /** Returns what a waiting player shows. */
+  describeAnnouncement = () => "";
   /**
    * What the editor has asked for.
    * @type {Session["mode"]}
@@ -27,6 +35,12 @@ export class BroadcastView {
   #stateName = "ready";
   /** Whether this publisher has had the channel. */
   #hasChannel = false;
+  /**
+   * An end that no relay has confirmed yet. If the stopped publisher gets no confirmation, another one is started, only
+   * to be stopped as soon as it has the channel.
+   * @type {{ stateName: string, saving: Promise<unknown>, isRestarted: boolean } | undefined}
+   */
+  #pendingEnd;
   #endDialog = getElement("end-dialog", HTMLDialogElement);
   #worker;
   #devices;
@@ -50,16 +64,19 @@ export class BroadcastView {
         worker.callMethod("takeOver");
         this.showState("starting");
       },
-      // `confirm` would stop the page, and with it the pictures.
-      end: () => (this.mode === "live" && this.#hasChannel ? this.#endDialog.showModal() : this.#endBroadcast()),
+      "confirm-end": () => this.#endBroadcast(),
     };
     for (const [id, action] of Object.entries(actions)) {
-      // The second click of a double click would hit the button that has taken the first one's position.
-      getElement(id, HTMLElement).onclick = ({ detail }) => detail < 2 && action();
+      guardButton(getElement(id, HTMLElement), action);
     }
-    getElement("confirm-end", HTMLElement).onclick = () => (this.#endDialog.close(), this.#endBroadcast());
+    guardButton(
+      getElement("end", HTMLElement),
+      // `confirm` would stop the page, and with it the pictures.
+      () => (this.isOnAir ? this.#endDialog.showModal() : this.#endBroadcast()),
+      () => this.isOnAir,
+    );
     getElement("cancel-end", HTMLElement).onclick = () => this.#endDialog.close();
-    addEventListener("beforeunload", (event) => this.mode !== "idle" && event.preventDefault());
+    addEventListener("beforeunload", (event) => (this.mode !== "idle" || this.#pendingEnd) && event.preventDefault());
   }
 
   /** Whether the audience gets the program, or does as soon as an interruption is over. */
@@ -73,7 +90,8 @@ export class BroadcastView {
    */
   startBroadcast(mode, interrupted) {
     if (this.mode === "idle") {
-      this.#worker.callMethod("startPublisher", interrupted?.incarnationNumber);
+      this.#pendingEnd = undefined;
+      this.#worker.callMethod("startPublisher", session.incarnationNumber);
       this.#stateName = "starting";
       this.onStart();
     }
@@ -87,16 +105,20 @@ export class BroadcastView {
 
   /** @param {PublisherStateEvent} state */
   handleState({ name, isEnded, incarnationNumber }) {
-    if (this.mode === "idle" || name === "ended") {
-      return;
-    }
-    if (isEnded) {
-      return this.#setIdle(name);
-    }
     if (incarnationNumber !== undefined) {
-      this.#hasChannel = true;
       updateSession({ incarnationNumber });
     }
+    if (name === "ended") {
+      return;
+    }
+    if (this.mode === "idle") {
+      const isDecided = name === "live" || name === "occupied" || isEnded;
+      return void (this.#pendingEnd?.isRestarted && isDecided && this.#stopPublisher());
+    }
+    if (isEnded) {
+      return void this.#setIdle(name, false);
+    }
+    this.#hasChannel ||= incarnationNumber !== undefined;
     this.showState(name === "standby" ? "starting" : name);
   }
 
@@ -111,12 +133,13 @@ export class BroadcastView {
   showState(stateName = this.#stateName) {
     this.#stateName = stateName;
     const name = stateName === "live" ? this.mode : stateName;
-    const [heading, explanation] = STATE_TEXTS[name] ?? [name, ""];
+    const heading = STATE_TEXTS[name]?.[0] ?? name;
     const [focused, { microphone }] = [document.activeElement, this.#devices];
     document.body.dataset.state = name;
-    document.title = this.isOnAir ? `● ${heading} – Studio` : "Studio";
+    const title = this.isOnAir ? `● ${heading} – Studio` : "Studio";
+    setTitle(title, title);
     setText("heading", heading);
-    setText("explanation", explanation);
+    this.updateExplanation();
     setText("go-live", !microphone.track && microphone.problem ? "Go live without microphone" : "Go live");
     setText("end", this.isOnAir ? "End" : "Cancel");
     setShown("go-live", this.mode !== "live" && name !== "occupied" && !FINAL_STATES.includes(name));
@@ -130,19 +153,58 @@ export class BroadcastView {
     this.onChange();
   }
 
-  #endBroadcast() {
-    this.#worker.callMethod("endBroadcast");
-    if (this.isOnAir) {
-      this.onEnd();
+  updateExplanation() {
+    const name = document.body.dataset.state ?? "";
+    let text = STATE_TEXTS[name]?.[1] ?? "";
+    if (name === "announced") {
+      text = `The audience sees ${this.describeAnnouncement()}. ${text}`;
+    } else if (name === "live") {
+      const { isMuted, videoKind } = this.#devices.getChoices();
+      text = describeProgram(!isMuted && this.#devices.microphone.track !== undefined, videoKind !== undefined);
     }
-    this.#setIdle(this.isOnAir ? "ended" : "ready");
+    setText("explanation", text);
   }
 
-  /** @param {string} stateName */
-  #setIdle(stateName) {
+  #endBroadcast() {
+    const [hasChannel, isOnAir] = [this.#hasChannel, this.isOnAir];
+    const stateName = isOnAir ? "ended" : "ready";
+    this.#pendingEnd = {
+      stateName,
+      saving: this.#setIdle(hasChannel ? "ending" : stateName, isOnAir),
+      isRestarted: false,
+    };
+    this.#stopPublisher();
+  }
+
+  async #stopPublisher() {
+    const end = this.#pendingEnd;
+    if (!end) {
+      return;
+    }
+    end.isRestarted = false;
+    const [isConfirmed] = await Promise.all([this.#worker.callMethod("endBroadcast"), end.saving]);
+    if (end !== this.#pendingEnd) {
+      return;
+    }
+    if (isConfirmed) {
+      this.#pendingEnd = undefined;
+      this.showState(end.stateName);
+    } else {
+      end.isRestarted = true;
+      this.#worker.callMethod("startPublisher", session.incarnationNumber);
+    }
+  }
+
+  /**
+   * Returns when that is stored.
+   * @param {string} stateName
+   * @param {boolean} isCompleted As in `onEnd`.
+   */
+  #setIdle(stateName, isCompleted) {
     [this.mode, this.#hasChannel] = ["idle", false];
     this.#endDialog.close();
-    updateSession({ mode: "idle", liveTime: undefined, incarnationNumber: undefined });
+    const saving = Promise.all([updateSession({ mode: "idle", liveTime: undefined }), this.onEnd(isCompleted)]);
     this.showState(stateName);
+    return saving;
   }
 }

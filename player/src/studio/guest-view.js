@@ -4,11 +4,13 @@
 /** @import { CallStateEvent, PartyEvent } from "../call/messages.js" */
 /** @import { StudioWorker } from "./main.js" */
 /** @import { AirEvent } from "./messages.js" */
+/** @import { Session } from "./session.js" */
 
 import { ChatView } from "../call/chat-view.js";
+import { guardButton } from "../call/click-guard.js";
 import { PeerPlayback } from "../call/peer-playback.js";
 import { LinkView } from "../credential/link-view.js";
-import { getElement, setShown, setText } from "../dom.js";
+import { createElement, getElement, setShown, setText } from "../dom.js";
 import { STATE_TEXTS, describeError } from "./states.js";
 
 const INVITE_DAY_COUNT = 7;
@@ -16,10 +18,11 @@ const INVITE_DAY_COUNT = 7;
 export class GuestView {
   /** The URL of the sources' page. */
   callUrl = "";
-  /** Whether the studio broadcasts or is about to, and whether the audience gets that. */
-  #program = { isRequested: false, isOnAir: false };
+  /** Whether the studio sends its program or is about to, whether the audience gets it, and whether a reload can resume. */
+  #program = { isRequested: false, isOnAir: false, canResume: false };
   /** The name in the current link, if there is one. */
   #name = "";
+  #inviteId = "";
   #isListening = false;
   #stateName = "connecting";
   /** @type {{ index: number, isConnected: boolean } | undefined} */
@@ -47,19 +50,24 @@ export class GuestView {
       event.preventDefault();
       this.#changeInvite(this.#nameField.value.trim());
     };
-    const actions = {
-      "revoke-link": () => this.#changeInvite(undefined),
-      admit: () => this.#call && worker.callMethod("acceptCall", this.#call.index),
-      "hang-up": () => (this.#setOnAir(false), worker.callMethod("hangUp")),
-      "put-on-air": () => this.#setOnAir(!this.#air.isRequested),
-    };
-    for (const [id, action] of Object.entries(actions)) {
-      // The second click of a double click would hit the button that has taken the first one's position.
-      getElement(id, HTMLElement).onclick = ({ detail }) => detail < 2 && action();
-    }
+    guardButton(getElement("revoke-link", HTMLElement), () => this.#changeInvite(undefined));
+    guardButton(
+      getElement("admit", HTMLElement),
+      () => this.#call && worker.callMethod("acceptCall", this.#call.index),
+    );
+    guardButton(
+      getElement("hang-up", HTMLElement),
+      () => (this.#setOnAir(false), worker.callMethod("hangUp")),
+      () => this.#call?.isConnected ?? false,
+    );
+    guardButton(
+      getElement("put-on-air", HTMLElement),
+      () => this.#setOnAir(!this.#air.isRequested),
+      () => this.#air.isRequested,
+    );
     addEventListener("beforeunload", (event) => this.#call?.isConnected && event.preventDefault());
     // A guest's page rings again when a reloaded studio returns, unless it was told of an end.
-    addEventListener("pagehide", () => this.#program.isRequested || worker.callMethod("stop"));
+    addEventListener("pagehide", () => this.#program.canResume || worker.callMethod("stop"));
   }
 
   /** Returns the guest's picture if it was captured on air. */
@@ -69,18 +77,22 @@ export class GuestView {
   }
 
   /**
-   * @param {boolean} isRequested
+   * @param {Session["mode"]} mode
    * @param {boolean} isOnAir
    */
-  setProgram(isRequested, isOnAir) {
-    this.#program = { isRequested, isOnAir };
+  setProgram(mode, isOnAir) {
+    this.#program = { isRequested: mode === "live", isOnAir, canResume: mode !== "idle" };
     this.#updateTone();
   }
 
   /** Listens for the holder of the stored link, if there is one. */
   async loadInvite() {
     const rows = await this.#worker.callMethod("listInvites");
-    this.#name = rows.find(({ expiryMs }) => expiryMs > Date.now())?.name ?? "";
+    const { id = "", name = "" } = rows.find(({ expiryMs }) => expiryMs > Date.now()) ?? {};
+    if (id !== this.#inviteId) {
+      this.#discardConversation();
+    }
+    [this.#inviteId, this.#name] = [id, name];
     if (this.#name && !this.#isListening) {
       this.#isListening = true;
       await this.#worker.callMethod("startListener");
@@ -118,6 +130,8 @@ export class GuestView {
     setText("guest-notice", isConnected ? this.#playback.describeProblem(this.#stateName === "connected") : "");
     setText("put-on-air", this.#air.isRequested ? "Take off air" : "Put on air");
     setText("hang-up", isConnected ? "Hang up" : "Decline");
+    // Whoever has the link may call, so a click is for one call.
+    getElement("admit", HTMLElement).dataset.meaning = String(call?.index);
     setShown("picture", this.#playback.hasPicture);
     setShown("invite-form", !this.#name);
     setShown("revoke-link", this.#name !== "" && !call);
@@ -174,6 +188,18 @@ export class GuestView {
       setText("invite-notice", describeError(error));
     }
     await this.loadInvite();
+  }
+
+  /** Removes the messages and the draft of the current invite. An unsaved file stays, with its sender's name. */
+  #discardConversation() {
+    for (const message of this.#chat.takeMessages()) {
+      const link = message.querySelector("a.unsaved");
+      if (link instanceof HTMLAnchorElement) {
+        const [sender, fileName] = [createElement("bdi", {}, this.#name), createElement("bdi", {}, link.download)];
+        const label = createElement("p", {}, "From ", sender, ": ", fileName);
+        getElement("unsaved-files", HTMLElement).append(createElement("li", {}, label, link));
+      }
+    }
   }
 
   /** @param {CallStateEvent} state */

@@ -8,6 +8,7 @@ import { DeviceControls } from "../call/device-controls.js";
 import { CHAT_MARKUP, DEVICES_MARKUP, TOGGLES_MARKUP } from "../call/markup.js";
 import { CredentialGate } from "../credential/gate.js";
 import { getElement, setText } from "../dom.js";
+import { setTitle } from "../media/exposure.js";
 import { WorkerClient } from "../rpc.js";
 import { BroadcastView } from "./broadcast-view.js";
 import { GuestView } from "./guest-view.js";
@@ -15,20 +16,19 @@ import { getHeldKey, setHeldKey } from "./held-key.js";
 import { Notes } from "./notes.js";
 import { Program } from "./program.js";
 import { QuestionView } from "./question-view.js";
-import { session, updateSession } from "./session.js";
-import { STATE_TEXTS, describeError } from "./states.js";
+import { hasStorageFailure, loadSession, session, updateSession } from "./session.js";
+import { STATE_TEXTS, describeError, describeInterruption } from "./states.js";
 import { StatusView } from "./status-view.js";
 import { TextView } from "./text-view.js";
 
 /** @typedef {WorkerClient<typeof methods, StudioEvent>} StudioWorker */
 
 const PAGE_UPDATE_INTERVAL_MS = 250;
-/** @type {[string, string]} */
-const INTERRUPTED_TEXTS = [
-  "Your broadcast was interrupted",
-  "The audience is waiting. It continues with the same devices.",
-];
+const STORAGE_NOTICE =
+  "The browser does not store the studio’s changes, so a reload loses them, and askers get no receipt. Free some disk space.";
 const RESUME_LABELS = { idle: "", announced: "Announce again", live: "Go live again" };
+
+const loadFailure = await loadSession().catch(String);
 
 getElement("controls", HTMLElement).insertAdjacentHTML("afterbegin", TOGGLES_MARKUP);
 getElement("controls", HTMLElement).insertAdjacentHTML("afterend", DEVICES_MARKUP);
@@ -45,10 +45,11 @@ const notes = new Notes(worker);
 const texts = new TextView(worker, notes);
 const questions = new QuestionView(worker, notes);
 const interrupted = { ...session };
+const interruptedTexts = describeInterruption(interrupted.devices);
 const gate = new CredentialGate(worker, {
   stateTexts: {
     ...STATE_TEXTS,
-    ...(interrupted.mode !== "idle" && { locked: INTERRUPTED_TEXTS, unlocked: INTERRUPTED_TEXTS }),
+    ...(interrupted.mode !== "idle" && { locked: interruptedTexts, unlocked: interruptedTexts }),
   },
   describeError,
   removalQuestion: "Remove the credential and the guest’s link from this browser?",
@@ -74,17 +75,20 @@ async function openStudio(resumes) {
   guest.callUrl = gate.callUrl;
   await worker.callMethod("setMixPort", /** @type {MessagePort} */ (devices.audio?.createMixPort()));
   await notes.loadNotes();
-  showNotes();
   devices.setInCall(true);
-  isOpen = true;
   if (resumes && interrupted.mode !== "idle") {
-    broadcast.startBroadcast(interrupted.mode, interrupted);
     devices.openChoices(interrupted.devices);
+    broadcast.startBroadcast(interrupted.mode, interrupted);
   } else {
-    updateSession({ mode: "idle" });
-    devices.openChoices({ ...interrupted.devices, isMuted: false, videoKind: "camera" });
+    updateSession({ mode: "idle", liveTime: undefined });
+    notes.hideQuestion();
+    notes.saveNotes();
+    const { videoKind } = interrupted.devices;
+    devices.openChoices({ ...interrupted.devices, videoKind: videoKind === "screen" ? undefined : videoKind });
     broadcast.showState();
   }
+  isOpen = true;
+  showNotes();
   await guest.loadInvite();
 }
 
@@ -118,7 +122,10 @@ function updatePage() {
   lastPageUpdate = performance.now();
   const isSuspended = broadcast.mode === "live" && devices.audio?.context.state !== "running";
   const audioProblem = isSuspended ? "The audience gets no sound. Connect a speaker, and click on this page." : "";
-  setText("notice", devices.problem || audioProblem);
+  setText("notice", `${devices.problem} ${audioProblem}`.trim());
+  setText("storage-notice", hasStorageFailure() ? STORAGE_NOTICE : "");
+  texts.updateView(broadcast.isOnAir, broadcast.mode !== "idle");
+  broadcast.updateExplanation();
   guest.updateView();
   program.updatePreview();
   updateProgramVideo();
@@ -139,6 +146,9 @@ function handleEvent(event) {
     case "status":
       broadcast.updateDuration();
       updateHeldKey();
+      if (hasStorageFailure()) {
+        notes.saveNotes();
+      }
       questions.showQueue(event.queuedQuestionCount);
       questions.takeQuestions();
       return broadcast.mode === "idle" || status.showStatus(event);
@@ -151,17 +161,24 @@ broadcast.onStart = () => {
   notes.applyNotes();
   questions.applyMutes();
 };
-broadcast.onEnd = () => {
+broadcast.onEnd = (/** @type {boolean} */ isCompleted) => {
   // The next broadcast must not start with them.
-  notes.startTime = "";
-  notes.questions.forEach((question) => (question.isShown = false));
-  notes.applyNotes();
+  if (isCompleted) {
+    texts.clearTexts();
+  }
+  notes.hideQuestion();
   showNotes();
+  return notes.saveNotes();
 };
+broadcast.describeAnnouncement = () => texts.describeAnnouncement();
 broadcast.onChange = () => {
   updateHeldKey();
-  texts.setOnAir(broadcast.isOnAir);
-  guest.setProgram(broadcast.mode === "live", broadcast.isOnAir);
+  if (broadcast.isOnAir && notes.startTime) {
+    // A player that joins during a pause would show it.
+    Object.assign(notes, { startTime: "" }).applyNotes();
+    showNotes();
+  }
+  guest.setProgram(broadcast.mode, broadcast.isOnAir);
   if (broadcast.mode === "idle") {
     status.showStatus(undefined);
   }
@@ -174,10 +191,12 @@ worker.handleEvents = (events) => {
     updatePage();
   }
 };
+// An idle worker sends no events.
+setInterval(() => isOpen && updatePage(), PAGE_UPDATE_INTERVAL_MS);
 worker.handleFailure = () => {
   isOpen = false;
   devices.setInCall(false);
-  document.title = "Studio";
+  setTitle("Studio");
   gate.showState("failed");
 };
 addEventListener("click", () => devices.audio?.context.resume());
@@ -190,4 +209,4 @@ if (interrupted.mode === "idle") {
   getElement("resume", HTMLElement).remove();
   getElement("open", HTMLElement).className = "primary";
 }
-await gate.showFirstState();
+await (loadFailure ? gate.showState(loadFailure) : gate.showFirstState());

@@ -25,13 +25,20 @@ export type StatusReport = {
   needsDistributors: boolean;
 };
 
+export type DeliveryReport = { deliveredFrameCount: number; pendingFrameCount: number; hasUnconfirmedEnd: boolean };
+
 /** `asker` is the bytes of a subscriber's pseudonym. */
 export type Question = { asker: number[]; text: string };
 
 export type RenditionRow = { number: number; width: number; height: number; bitrate: number };
 
 /** The worker sends it once a second while it has a publisher. */
-export type StatusEvent = StatusReport & { type: "status"; carrier: string; renditions: RenditionRow[] };
+export type StatusEvent = StatusReport & {
+  type: "status";
+  stateName: string;
+  carrier: string;
+  renditions: RenditionRow[];
+};
 
 /** From `startTimestampUs` on, the guest's media is on air. It is `Infinity` until the guest has confirmed. */
 export type AirEvent = { type: "air"; isRequested: boolean; startTimestampUs: number };

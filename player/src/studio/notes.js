@@ -1,12 +1,17 @@
-// The editor's texts and the subscribers' questions. They outlast a reload, sealed under the credential.
+// The editor's texts and the subscribers' questions. They outlast a reload and a crash, sealed under the credential.
 
 /** @import { StudioWorker } from "./main.js" */
 /** @import { Question } from "./messages.js" */
 
-import { session, updateSession } from "./session.js";
+import { loadedNotes, storeNotes } from "./session.js";
 
 export class Notes {
   title = "";
+  /**
+   * The title's field, until it is left. The audience does not get it.
+   * @type {string | undefined}
+   */
+  titleDraft;
   /** The value of a `datetime-local` field. */
   startTime = "";
   acceptsQuestions = true;
@@ -23,15 +28,26 @@ export class Notes {
 
   /** Keeps the defaults if the stored notes are missing, or belong to another credential. */
   async loadNotes() {
-    const text = await this.#worker.callMethod("openNotes", session.sealedNotes ?? "");
+    const text = await this.#worker.callMethod("openNotes", loadedNotes);
     Object.assign(this, JSON.parse(text ?? "{}"));
+    // A reload leaves the field.
+    [this.title, this.titleDraft] = [this.titleDraft ?? this.title, undefined];
   }
 
-  /** Stores the notes, and tells the audience what concerns it. */
-  async applyNotes() {
-    const startTimeMs = this.startTime ? Date.parse(this.startTime) : undefined;
+  hideQuestion() {
+    this.questions.forEach((question) => (question.isShown = false));
+  }
+
+  /** Tells the audience what concerns it, and returns whether the notes are on disk. */
+  applyNotes() {
     const shownText = this.questions.find(({ isShown }) => isShown)?.text;
+    const startTimeMs = Date.parse(this.startTime) || undefined;
     this.#worker.callMethod("setInfo", this.title, startTimeMs, this.acceptsQuestions, shownText);
-    updateSession({ sealedNotes: await this.#worker.callMethod("sealNotes", JSON.stringify(this)) });
+    return this.saveNotes();
+  }
+
+  /** Returns whether the notes are on disk. */
+  async saveNotes() {
+    return storeNotes(await this.#worker.callMethod("sealNotes", JSON.stringify(this)));
   }
 }

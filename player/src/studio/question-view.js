@@ -4,6 +4,7 @@
 /** @import { Question } from "./messages.js" */
 /** @import { Notes } from "./notes.js" */
 
+import { guardButton } from "../call/click-guard.js";
 import { createElement, getElement, setShown, setText } from "../dom.js";
 
 /** Further questions wait until the editor has removed some. */
@@ -23,8 +24,10 @@ function formatAsker(asker) {
 export class QuestionView {
   #list = getElement("question-list", HTMLElement);
   #checkbox = getElement("accepts-questions", HTMLInputElement);
-  /** @type {Map<Question, { row: HTMLElement, showButton: HTMLElement }>} */
+  /** @type {Map<Question, { row: HTMLElement, showButton: HTMLElement, muteButton: HTMLButtonElement }>} */
   #rows = new Map();
+  /** The number of rows that were ever listed. */
+  #rowCount = 0;
   #worker;
   #notes;
 
@@ -36,11 +39,12 @@ export class QuestionView {
     this.#worker = worker;
     this.#notes = notes;
     this.#checkbox.onchange = () => this.#changeNotes({ acceptsQuestions: this.#checkbox.checked });
-    getElement("clear-questions", HTMLElement).onclick = () => this.#changeNotes({ questions: [] });
-    getElement("unmute-all", HTMLElement).onclick = () => {
+    guardButton(getElement("clear-questions", HTMLElement), () => this.#changeNotes({ questions: [] }));
+    getElement("hide-question", HTMLElement).onclick = () => (notes.hideQuestion(), this.#changeNotes({}));
+    guardButton(getElement("unmute-all", HTMLElement), () => {
       notes.mutedAskers.forEach((asker) => worker.callMethod("setMuted", asker, false));
       this.#changeNotes({ mutedAskers: [] });
-    };
+    });
   }
 
   /** Tells a new publisher who is muted. */
@@ -51,25 +55,24 @@ export class QuestionView {
   /** @param {number} queuedCount The questions that wait at distributors. */
   showQueue(queuedCount) {
     const isFull = this.#notes.questions.length >= MAX_LISTED_COUNT;
-    const queueText = queuedCount > 0 ? `${queuedCount.toLocaleString("en")} more are queued.` : "";
+    const queueText =
+      queuedCount > 0 ? `${queuedCount.toLocaleString("en")} more ${queuedCount === 1 ? "is" : "are"} queued.` : "";
     setText("question-state", `${isFull ? "The list is full. Remove some to get the next." : ""} ${queueText}`.trim());
   }
 
   /** Lists as many of the publisher's questions as there is room for. An asker gets the receipt once they are stored. */
   async takeQuestions() {
-    const [unread, { questions, mutedAskers }] = [await this.#worker.callMethod("listQuestions"), this.#notes];
+    const [unread, { questions }] = [await this.#worker.callMethod("listQuestions"), this.#notes];
     // A question is still unread after a reload that came before its receipt.
     const isListed = (/** @type {Question} */ { asker, text }) =>
       questions.some((other) => other.text === text && String(other.asker) === String(asker));
     for (const question of unread) {
-      const isMuted = mutedAskers.some((asker) => String(asker) === String(question.asker));
-      if (questions.length < MAX_LISTED_COUNT && !isListed(question) && !isMuted) {
+      if (questions.length < MAX_LISTED_COUNT && !isListed(question) && !this.#isMuted(question)) {
         questions.push(question);
       }
     }
     const listed = unread.filter(isListed);
-    if (listed.length > 0) {
-      await this.#changeNotes({});
+    if (listed.length > 0 && (await this.#changeNotes({}))) {
       listed.forEach((question) => this.#worker.callMethod("confirmQuestion", question));
     }
   }
@@ -84,20 +87,34 @@ export class QuestionView {
       }
     }
     for (const question of questions) {
-      const { row, showButton } = this.#rows.get(question) ?? this.#appendRow(question);
+      const { row, showButton, muteButton } = this.#rows.get(question) ?? this.#appendRow(question);
       row.className = question.isShown ? "shown" : "";
       showButton.textContent = question.isShown ? "Hide" : "Show to all";
+      showButton.dataset.meaning = `${showButton.textContent} ${row.dataset.index}`;
+      muteButton.disabled = this.#isMuted(question);
+      muteButton.textContent = muteButton.disabled ? "Muted" : "Mute asker";
     }
+    const shownText = questions.find(({ isShown }) => isShown)?.text ?? "";
+    setText("shown-text", shownText);
+    setShown("shown-question", shownText !== "");
     this.#checkbox.checked = acceptsQuestions;
     setText("unmute-all", `Unmute all (${mutedAskers.length})`);
     setShown("unmute-all", mutedAskers.length > 0);
     setShown("clear-questions", questions.length > 0);
-    if (focused && (!focused.isConnected || focused.closest("#questions [hidden]"))) {
+    if (focused && (!focused.isConnected || focused.closest("#questions :is([hidden], :disabled)"))) {
       getElement("questions-heading", HTMLElement).focus();
     }
   }
 
-  /** @param {Partial<Notes>} changes */
+  /** @param {Question} question */
+  #isMuted({ asker }) {
+    return this.#notes.mutedAskers.some((other) => String(other) === String(asker));
+  }
+
+  /**
+   * Returns whether the notes are on disk.
+   * @param {Partial<Notes>} changes
+   */
   #changeNotes(changes) {
     const saving = Object.assign(this.#notes, changes).applyNotes();
     this.showNotes();
@@ -107,18 +124,24 @@ export class QuestionView {
   /** @param {Notes["questions"][number]} question */
   #appendRow(question) {
     const notes = this.#notes;
-    const createButton = (/** @type {string} */ label, /** @type {() => void} */ action) =>
-      // The second click of a double click would hit the next question.
-      createElement("button", { onclick: ({ detail }) => detail < 2 && action() }, label);
-    const showButton = createButton("", () => {
+    const index = ++this.#rowCount;
+    // A click that was aimed before this row existed must not remove it.
+    getElement("clear-questions", HTMLElement).dataset.meaning = String(index);
+    const createButton = (/** @type {string} */ name, /** @type {() => void} */ action, isExempt = () => false) => {
+      const button = guardButton(createElement("button", {}, name), action, isExempt);
+      button.dataset.meaning = `${name} ${index}`;
+      return button;
+    };
+    const toggleQuestion = () => {
       notes.questions.forEach((other) => (other.isShown = other === question && !other.isShown));
       this.#changeNotes({});
-    });
-    const muteAsker = () => {
-      this.#worker.callMethod("setMuted", question.asker, true);
-      const questions = notes.questions.filter(({ asker }) => String(asker) !== String(question.asker));
-      this.#changeNotes({ questions, mutedAskers: [...notes.mutedAskers, question.asker] });
     };
+    const showButton = createButton("Show to all", toggleQuestion, () => question.isShown ?? false);
+    const muteButton = createButton("Mute asker", () => {
+      this.#worker.callMethod("setMuted", question.asker, true);
+      question.isShown = false;
+      this.#changeNotes({ mutedAskers: [...notes.mutedAskers, question.asker] });
+    });
     const removeQuestion = () =>
       this.#changeNotes({ questions: notes.questions.filter((other) => other !== question) });
     const row = createElement(
@@ -130,16 +153,11 @@ export class QuestionView {
         createElement("p", { dir: "auto" }, question.text),
         createElement("small", {}, `Subscriber ${formatAsker(question.asker)}`),
       ),
-      createElement(
-        "div",
-        { className: "buttons" },
-        showButton,
-        createButton("Remove", removeQuestion),
-        createButton("Mute asker", muteAsker),
-      ),
+      createElement("div", { className: "buttons" }, showButton, createButton("Remove", removeQuestion), muteButton),
     );
+    row.dataset.index = String(index);
     this.#list.append(row);
-    this.#rows.set(question, { row, showButton });
-    return { row, showButton };
+    this.#rows.set(question, { row, showButton, muteButton });
+    return { row, showButton, muteButton };
   }
 }

@@ -1,5 +1,7 @@
 // What the studio says in each state, and about each error.
 
+/** @import { DeviceChoices } from "../call/device-controls.js" */
+
 import { TELL_OPERATOR } from "../call/states.js";
 import { CREDENTIAL_STATE_TEXTS, createErrorDescriber } from "../credential/states.js";
 
@@ -27,16 +29,44 @@ export const STATE_TEXTS = {
   starting: ["Connecting", "The audience gets nothing yet."],
   occupied: [
     "Another broadcast is running on this channel",
-    "Replacing it ends it for its sender. If you wait, yours starts when it ends.",
+    "It has not ended, even if it is interrupted. Replacing it ends it for its sender. If you wait, yours starts when it ends.",
   ],
-  announced: ["Announced", "The audience sees the title and the start time. It gets no sound or picture."],
-  live: ["On air", "The audience gets this picture and your sound."],
+  announced: ["Announced", "It gets no sound or picture."],
+  live: ["On air", ""],
   paused: ["Paused", "The servers that know who may watch do not answer. It continues by itself when they do."],
   unreachable: ["No server answers", "The audience gets nothing. Check your internet connection. Still trying."],
+  ending: ["Ending", "Nothing more is sent. The audience has not been told yet. Still trying."],
   ended: ["The broadcast has ended", "The audience gets nothing from here."],
   superseded: ["Another broadcast has replaced yours", "The audience gets nothing from here."],
   "not-registered": ["The servers refuse this broadcast", TELL_OPERATOR],
 };
+
+/**
+ * Returns what the audience gets of the editor.
+ * @param {boolean} hasSound
+ * @param {boolean} hasPicture
+ */
+export function describeProgram(hasSound, hasPicture) {
+  if (hasSound) {
+    return hasPicture
+      ? "The audience gets this picture and your sound."
+      : "The audience hears you, but does not see you.";
+  }
+  return hasPicture ? "The audience gets this picture, but cannot hear you." : "The audience does not hear or see you.";
+}
+
+/**
+ * Returns the gate's heading and explanation for a broadcast that can continue.
+ * @param {DeviceChoices} devices
+ * @returns {[string, string]}
+ */
+export function describeInterruption({ isMuted, videoKind }) {
+  const video = videoKind === "screen" ? "asks for a screen to share" : `the camera ${videoKind ? "on" : "off"}`;
+  return [
+    "Your broadcast was interrupted",
+    `The audience is waiting. It continues with the microphone ${isMuted ? "muted" : "on"} and ${video}.`,
+  ];
+}
 
 const ERROR_TEXTS = {
   "not-a-credential": "This file is not a credential. It is usually named “publisher.key”.",

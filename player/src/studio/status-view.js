@@ -12,6 +12,7 @@ const HEALTH_TEXTS = {
   good: "Your connection is good",
   limited: "Your connection limits the quality",
   poor: "Your connection is too slow: the audience misses video or sound",
+  paused: "Some servers do not answer",
   none: "No connection to a server",
 };
 
@@ -36,7 +37,8 @@ export class StatusView {
     if (!status) {
       return;
     }
-    const { uplink, byteCount } = status;
+    // A silent link keeps its last figures until it times out.
+    const [uplink, { byteCount }] = [status.stateName === "unreachable" ? undefined : status.uplink, status];
     const [previous, time] = [this.#previous, performance.now()];
     this.#previous = { byteCount, time };
     setText(
@@ -48,7 +50,7 @@ export class StatusView {
     setText("connection", uplink ? `Through the relay ${uplink.relay}, over ${CARRIER_TEXTS[status.carrier]}.` : "");
     // The link carries all that it gets once the encoders have followed it down.
     const isReduced = uplink?.health === "good" && Number(status.renditions[0]?.bitrate) < MIN_GOOD_BITRATE;
-    const health = isReduced ? "limited" : (uplink?.health ?? "none");
+    const health = status.stateName === "paused" ? "paused" : isReduced ? "limited" : (uplink?.health ?? "none");
     getElement("health", HTMLElement).className = health;
     setText("health", HEALTH_TEXTS[health] ?? health);
     const advice =

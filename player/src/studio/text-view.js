@@ -4,6 +4,7 @@
 /** @import { Notes } from "./notes.js" */
 
 import { getElement, setShown, setText } from "../dom.js";
+import { isStartTimeShown } from "../start-time.js";
 
 /** A caption stays for this long plus its reading time, unless the next one replaces it. */
 const MIN_CAPTION_DURATION_MS = 2500;
@@ -12,6 +13,10 @@ const CHARACTER_DURATION_MS = 60;
 export class TextView {
   #title = getElement("title", HTMLInputElement);
   #startTime = getElement("start-time", HTMLInputElement);
+  #caption = getElement("caption", HTMLInputElement);
+  /** Only the newest caption of the current broadcast reports its delivery. */
+  #captionIndex = 0;
+  #worker;
   #notes;
 
   /**
@@ -19,34 +24,72 @@ export class TextView {
    * @param {Notes} notes
    */
   constructor(worker, notes) {
+    this.#worker = worker;
     this.#notes = notes;
     // The audience gets a field when it is left, and not each keystroke.
-    this.#title.onchange = this.#startTime.onchange = () => {
-      Object.assign(notes, { title: this.#title.value, startTime: this.#startTime.value }).applyNotes();
-    };
-    const caption = getElement("caption", HTMLInputElement);
+    this.#title.oninput = () => Object.assign(notes, { titleDraft: this.#title.value }).saveNotes();
+    this.#title.onchange = () => Object.assign(notes, { title: this.#title.value, titleDraft: undefined }).applyNotes();
+    this.#startTime.onchange = () => Object.assign(notes, { startTime: this.#startTime.value }).applyNotes();
     getElement("caption-form", HTMLFormElement).onsubmit = (event) => {
       event.preventDefault();
-      const text = caption.value;
-      caption.value = "";
-      worker.callMethod("sendCaption", text, MIN_CAPTION_DURATION_MS + text.length * CHARACTER_DURATION_MS).then(
-        () => setText("caption-state", `Sent: ${text}`),
-        (error) => setText("caption-state", `Not sent, since ${error}: ${text}`),
-      );
+      this.#sendCaption(this.#caption.value);
     };
   }
 
   showNotes() {
-    this.#title.value = this.#notes.title;
+    this.#title.value = this.#notes.titleDraft ?? this.#notes.title;
     this.#startTime.value = this.#notes.startTime;
   }
 
-  /** @param {boolean} isOnAir */
-  setOnAir(isOnAir) {
+  /** Returns what a waiting player shows. */
+  describeAnnouncement() {
+    const { title, startTime } = this.#notes;
+    const items = [title.trim() && "the title", isStartTimeShown(Date.parse(startTime)) && "the start time"];
+    return items.filter(Boolean).join(" and ") || "no title and no start time";
+  }
+
+  /**
+   * @param {boolean} isOnAir
+   * @param {boolean} isPublic Whether the audience gets the texts, which a shared screen may then show.
+   */
+  updateView(isOnAir, isPublic) {
+    const card = getElement("texts", HTMLElement);
+    if (isPublic) {
+      card.dataset.shareable = "tree";
+    } else {
+      delete card.dataset.shareable;
+    }
     setShown("caption-form", isOnAir);
     setShown("start-time-field", !isOnAir);
+    const { value, validity } = this.#startTime;
+    const hasPassed = value !== "" && !isStartTimeShown(Date.parse(value));
+    const problem = !validity.valid ? "lacks a valid date or time" : hasPassed ? "has passed" : "";
+    const isReported = problem && !isOnAir && document.activeElement !== this.#startTime;
+    setText("start-time-notice", isReported ? `The start time ${problem}, so the audience does not see it.` : "");
     if (!isOnAir) {
+      this.#captionIndex += 1;
       setText("caption-state", "");
+    }
+  }
+
+  /** Discards the texts of a broadcast that has ended. */
+  clearTexts() {
+    Object.assign(this.#notes, { title: "", titleDraft: undefined, startTime: "" });
+    this.#caption.value = "";
+  }
+
+  /** @param {string} text */
+  async #sendCaption(text) {
+    const index = ++this.#captionIndex;
+    const durationMs = MIN_CAPTION_DURATION_MS + text.length * CHARACTER_DURATION_MS;
+    this.#caption.value = "";
+    setText("caption-state", `Sending: ${text}`);
+    const failure = await this.#worker.callMethod("sendCaption", text, durationMs).then(
+      (isDelivered) => (isDelivered ? "" : "No server has confirmed it, so the audience may have missed it"),
+      (error) => `Not sent, since ${error}`,
+    );
+    if (index === this.#captionIndex) {
+      setText("caption-state", `${failure || "Sent"}: ${text}`);
     }
   }
 }

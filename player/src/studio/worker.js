@@ -33,7 +33,7 @@ export const methods = {
   ...line.methods,
   ...store.methods,
   ...broadcast.methods,
-  /** Takes the channel once it is free, or at once from this studio's incarnation `predecessorNumber`. */
+  /** Takes the channel once its broadcast has ended, or at once from this studio's incarnation `predecessorNumber`. */
   startPublisher: (/** @type {number | undefined} */ predecessorNumber) =>
     broadcast.setPublisher(new Publisher(store.desk, predecessorNumber, HAS_WEB_TRANSPORT)),
   exportKey: () => exportKey(store.desk),

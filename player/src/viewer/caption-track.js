@@ -5,6 +5,8 @@
 /** A caption that waits for longer has the time of an encoder that has restarted. */
 const MAX_WAIT_MS = 15_000;
 const MAX_SHOWN_COUNT = 3;
+/** Older captions are removed while all together have more characters, which would cover the picture. */
+const MAX_SHOWN_LENGTH = 200;
 const MAX_WAITING_COUNT = 256;
 
 export class CaptionTrack {
@@ -36,6 +38,9 @@ export class CaptionTrack {
       return false;
     });
     this.#shown = this.#shown.filter(({ end }) => now < end).slice(-MAX_SHOWN_COUNT);
+    while (this.#shown.length > 1 && this.#shown.reduce((sum, { text }) => sum + text.length, 0) > MAX_SHOWN_LENGTH) {
+      this.#shown.shift();
+    }
     return this.#shown.map(({ text }) => text);
   }
 }

@@ -10,8 +10,9 @@ export const DENIED_STATES = ["removed", "expired", "refused"];
 const REPORTED_STATES = {
   loading: ["loading", "site-unavailable"],
   waiting: ["connecting", "waiting", "paused"],
-  ended: ["broadcast-ended", "left"],
+  ended: ["broadcast-ended", "broadcast-cancelled", "left"],
   denied: DENIED_STATES,
+  failed: ["unknown-issuer"],
 };
 
 export class EmbedReporter {

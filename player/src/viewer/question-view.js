@@ -9,6 +9,7 @@ export class QuestionView {
   #toggle = getElement("ask", HTMLButtonElement);
   #input = getElement("question", HTMLTextAreaElement);
   #isOpen = false;
+  #canAsk = false;
   /** The state of the last question, or "hint" without one. */
   #state = "hint";
 
@@ -17,7 +18,7 @@ export class QuestionView {
     const form = getElement("question-form", HTMLFormElement);
     this.#toggle.onclick = () => {
       this.#isOpen = !this.#isOpen;
-      this.update(!this.#toggle.hidden);
+      this.update(this.#canAsk);
       this.#input.focus();
     };
     form.onsubmit = (event) => {
@@ -27,6 +28,8 @@ export class QuestionView {
         sendQuestion(this.#input.value);
       }
     };
+    // The result of the last question does not apply to a new text.
+    this.#input.oninput = () => this.setState("hint");
     this.#input.onkeydown = (event) => {
       if (event.key === "Enter" && !event.shiftKey && !event.isComposing) {
         event.preventDefault();
@@ -47,8 +50,17 @@ export class QuestionView {
     this.#input.readOnly = getElement("send-question", HTMLButtonElement).disabled = PENDING_STATES.includes(state);
   }
 
+  /** Removes the form of a viewer that has ended, and so learns nothing more of its question. */
+  close() {
+    this.#isOpen = false;
+  }
+
   /** @param {boolean} canAsk */
   update(canAsk) {
+    if (canAsk && !this.#canAsk && this.#state === "closed") {
+      this.setState("hint");
+    }
+    this.#canAsk = canAsk;
     // A form in use stays when questions close.
     const isShown = this.#isOpen && (canAsk || this.#input.value !== "");
     this.#toggle.hidden = !canAsk && !isShown;

@@ -136,8 +136,7 @@ impl Site {
     }
 
     /// Serves the files and the manifest of the working directory on loopback, and returns the page's URL.
-    fn start_server(mut self) -> Result<String> {
-        self.0.insert("/manifest".to_owned(), ("text/plain", std::fs::read(MANIFEST_PATH)?.into()));
+    fn start_server(self) -> Result<String> {
         let files = Arc::new(self);
         let address = start_http_server((Ipv4Addr::LOCALHOST, 0).into(), std::future::pending::<()>(), move |path| {
             files.create_response(path)
@@ -147,9 +146,15 @@ impl Site {
 
     fn create_response(&self, path: &str) -> Response<Full<Bytes>> {
         let mut response = Response::default();
-        match self.0.get(if path == "/" { "/index.html" } else { path }) {
+        let file = match path {
+            // `manifest sign` replaces it while the site runs.
+            "/manifest" => std::fs::read(MANIFEST_PATH).ok().map(|contents| ("text/plain", contents.into())),
+            "/" => self.0.get("/index.html").cloned(),
+            _ => self.0.get(path).cloned(),
+        };
+        match file {
             Some((content_type, contents)) => {
-                *response.body_mut() = Full::new(contents.clone());
+                *response.body_mut() = Full::new(contents);
                 response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
                 response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
             }

@@ -12,7 +12,7 @@ use blindrelay_proto::{Bootstrap, Entropy, Reachable, Role, Signer, SubscriberId
 use wasm_bindgen::prelude::*;
 use zeroize::Zeroizing;
 
-use self::event::{QuestionReport, StatusReport, StudioEvent, get_state_name};
+use self::event::{DeliveryReport, QuestionReport, StatusReport, StudioEvent, get_state_name};
 use crate::access::read_manifest;
 use crate::credential::open_credential;
 use crate::desk::Desk;
@@ -66,12 +66,12 @@ export_tunnel_methods!(Publisher);
 
 #[wasm_bindgen]
 impl Publisher {
-    /// Starts a publisher that waits while another one runs, unless that is the incarnation `predecessor_number`.
+    /// Starts a publisher that waits until the previous one has stated its end, unless that is the incarnation `predecessor_number`.
     #[wasm_bindgen(constructor)]
     pub fn new(studio: &Desk, predecessor_number: Option<f64>, has_web_transport: bool) -> Self {
         let mut driver = Driver::new(&Bootstrap::default(), has_web_transport);
         let config = PublisherConfig { signer: studio.signer.clone(), trust: studio.trust.clone(), audit: None };
-        let mut node = PublisherNode::new_standby(config, driver.get_now(), Entropy::from_system());
+        let mut node = PublisherNode::new_successor(config, driver.get_now(), Entropy::from_system());
         node.enable_audience_summary();
         Self {
             node,
@@ -189,6 +189,12 @@ impl Publisher {
     #[wasm_bindgen(js_name = getBacklogMs)]
     pub fn get_backlog_ms(&mut self) -> f64 {
         self.node.get_backlog(self.driver.get_now().instant).as_secs_f64() * 1000.0
+    }
+
+    /// Returns what relays have confirmed of the frames and of the broadcast's end.
+    #[wasm_bindgen(js_name = getDelivery)]
+    pub fn get_delivery(&self) -> Result<JsValue, JsValue> {
+        Ok(serde_wasm_bindgen::to_value(&DeliveryReport::from(self.node.get_input_stats()))?)
     }
 
     /// Returns the gauges and totals.

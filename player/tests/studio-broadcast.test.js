@@ -1,0 +1,116 @@
+// When a studio takes the channel, and what it and the player state about a broadcast.
+
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { REPORTER as EDITOR, launchChromium } from "./call-page.js";
+import { StudioPage, askQuestion, openPlayer, startStudioCluster } from "./studio-page.js";
+
+/** It is several times the silence after which the roster calls a channel vacant. */
+const INTERRUPTION_MS = 5000;
+
+const browser = await launchChromium(EDITOR);
+after(() => browser.close());
+
+test("a waiting studio starts after the other's end, and not after its interruption", async (context) => {
+  const cluster = await startStudioCluster(context);
+  const editor = (await StudioPage.openStudio(browser, cluster)).closeAfter(context);
+  const colleague = (await StudioPage.openStudio(browser, cluster)).closeAfter(context);
+  const waitForOccupied = () => colleague.waitForState("occupied", "Another broadcast is running on this channel");
+  await editor.goLive();
+  await colleague.pressButton("Go live");
+  await waitForOccupied();
+  await editor.reloadPage();
+  await sleep(INTERRUPTION_MS);
+  assert.equal(await colleague.page.getAttribute("body", "data-state"), "occupied");
+
+  // Nor does a studio start that is asked to during the interruption.
+  await colleague.pressButton("Cancel");
+  await colleague.pressButton("Go live");
+  await waitForOccupied();
+  await editor.pressButton("Go live again");
+  await editor.waitForState("live", "On air");
+  await editor.endBroadcast();
+  await colleague.waitForState("live", "On air");
+});
+
+test("during an outage the studio claims no caption and no end, and it tells the audience afterwards", async (context) => {
+  const cluster = await startStudioCluster(context);
+  const studio = (await StudioPage.openStudio(browser, cluster)).closeAfter(context);
+  const player = await openPlayer(context, browser, await cluster.createLink("ada"));
+  const sendCaption = async (/** @type {string} */ text) => {
+    await studio.page.fill("#caption", text);
+    await studio.page.press("#caption", "Enter");
+  };
+  await studio.goLive();
+  await player.waitForProgress();
+  await sendCaption("Good evening. ".repeat(20));
+  await studio.waitForText("#caption-state", "Sent: Good evening");
+
+  const relay = cluster.relays[0]?.process?.child;
+  relay?.kill("SIGSTOP");
+  await sendCaption("Correction");
+  await studio.page.getByText(/^(No server has confirmed it|Not sent).*Correction$/).waitFor();
+  await studio.waitForState("unreachable", "No server answers");
+  await studio.waitForText("#health", "No connection");
+  await studio.pressButton("End");
+  await studio.pressButton("End the broadcast");
+  await sleep(INTERRUPTION_MS);
+  await studio.waitForState("ending", "Ending");
+  relay?.kill("SIGCONT");
+  await studio.waitForState("ended", "The broadcast has ended");
+  await player.waitForState("broadcast-ended", "The broadcast has ended");
+  assert.equal(await player.page.innerText("#captions"), "");
+});
+
+test("an announcement after an interruption shows its own texts, and nothing of the previous broadcast", async (context) => {
+  const cluster = await startStudioCluster(context);
+  const studio = (await StudioPage.openStudio(browser, cluster)).closeAfter(context);
+  const player = await openPlayer(context, browser, await cluster.createLink("ada"));
+  await studio.goLive();
+  await player.waitForProgress();
+  await askQuestion(player, "Who signed it?", "has received");
+  await studio.pressButton("Show to all");
+  await player.waitForText("#shown-text", "Who signed it?");
+  await studio.page.locator("#title").pressSequentially("The budget");
+  await player.waitForProgress();
+  assert.equal(await player.page.textContent("#title"), "");
+
+  await studio.reloadPage();
+  await studio.pressButton("Open the studio");
+  await studio.page.getByLabel("Start time").fill("2001-03-04T18:30");
+  await studio.pressButton("Announce");
+  await studio.waitForText("#explanation", "The audience sees the title. ");
+  await studio.waitForText("#start-time-notice", "has passed");
+  await studio.page.getByLabel("Start time").fill("2099-03-04T18:30");
+  await studio.waitForText("#explanation", "The audience sees the title and the start time.");
+  await player.waitForState("waiting", "The budget");
+  await player.waitForText("#explanation", "6:30");
+  assert.deepEqual([await player.page.isVisible("#shown-question"), (await player.getPicture()).colors], [false, "--"]);
+
+  await studio.pressButton("Cancel");
+  await player.waitForState("broadcast-cancelled", "The announcement was withdrawn");
+  await studio.goLive();
+  await studio.endBroadcast();
+  assert.deepEqual([await studio.page.inputValue("#title"), await studio.page.inputValue("#start-time")], ["", ""]);
+});
+
+test("muting an asker deletes no question, and a refused Lock keeps the key", async (context) => {
+  const cluster = await startStudioCluster(context);
+  const studio = (await StudioPage.openStudio(browser, cluster)).closeAfter(context);
+  const player = await openPlayer(context, browser, await cluster.createLink("ada"));
+  await studio.pressButton("Announce");
+  await askQuestion(player, "Who signed it?", "has received");
+  await player.page.fill("#question", "And when?");
+  await player.waitForText("#question-state", "The editor gets it");
+  await studio.pressButton("Mute asker");
+  await studio.waitForText("#unmute-all", "(1)");
+  assert.match(await studio.page.innerText("#question-list"), /Who signed it\?[^]*Muted/);
+
+  studio.page.removeAllListeners("dialog");
+  studio.page.once("dialog", (dialog) => dialog.dismiss());
+  await Promise.all([studio.page.waitForEvent("dialog"), studio.pressButton("Lock")]);
+  studio.page.on("dialog", (dialog) => dialog.accept());
+  await studio.reloadPage();
+});
