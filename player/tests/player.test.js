@@ -401,7 +401,7 @@ test("the link and the ffmpeg command that dev prints work together", async (con
   await waitUntil(listNodes, (nodes) => nodes.some((node) => node.role === "distributor" && node.viewer_count === 1));
 
   // Short links need the newest manifest.
-  await new Process(BINARY, ["manifest", "sign", "hosts.txt"], result.directory).exit;
+  await new Process("sh", ["-c", `"$0" manifest show | "$0" manifest sign -`, BINARY], result.directory).exit;
   const servedManifest = await (await fetch(new URL("manifest", result.link))).text();
   assert.notEqual(servedManifest, firstManifest);
   assert.equal(servedManifest, await readFile(join(result.directory, "manifest"), "utf8"));
