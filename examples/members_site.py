@@ -11,6 +11,7 @@ That proxy must replace any such header of a client. In a site with its own logi
 import hmac
 import json
 import os
+import re
 import sys
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -54,7 +55,8 @@ class Handler(BaseHTTPRequestHandler):
         email = self.headers.get("X-Forwarded-Email")
         if not email:
             return self.send_text(HTTPStatus.UNAUTHORIZED, "Log in to watch.")
-        result = call_service("link", {"email": email})
+        # The proxy sends UTF-8, and http.server decodes headers as ISO 8859-1.
+        result = call_service("link", {"email": email.encode("latin-1").decode(errors="replace")})
         if "link" in result:
             return self.send_text(HTTPStatus.SEE_OTHER, "", location=result["link"])
         if result["code"] in ("member_lapsed", "unknown_member"):
@@ -62,10 +64,9 @@ class Handler(BaseHTTPRequestHandler):
         self.send_text(HTTPStatus.SERVICE_UNAVAILABLE, "Try again in a moment.")
 
     def do_POST(self) -> None:
-        length = self.headers.get("Content-Length", "")
-        if self.path != "/webhook" or not length.isdecimal() or int(length) > MAX_EVENT_LENGTH:
+        body = self.read_body()
+        if self.path != "/webhook" or body is None:
             return self.send_text(HTTPStatus.BAD_REQUEST, "This is not an event.")
-        body = self.rfile.read(int(length))
         expected_signature = hmac.new(WEBHOOK_SECRET, body, "sha256").hexdigest()
         if not hmac.compare_digest(self.headers.get("X-Signature", "").encode(), expected_signature.encode()):
             return self.send_text(HTTPStatus.UNAUTHORIZED, "The signature is wrong.")
@@ -77,6 +78,22 @@ class Handler(BaseHTTPRequestHandler):
                 # The payment system then delivers the event again.
                 return self.send_text(HTTPStatus.SERVICE_UNAVAILABLE, result["code"])
         self.send_text(HTTPStatus.NO_CONTENT, "")
+
+    def read_body(self) -> bytes | None:
+        """Returns None if the body is malformed or exceeds MAX_EVENT_LENGTH. http.server does not decode chunks."""
+        if self.headers.get("Transfer-Encoding", "").lower() != "chunked":
+            length = self.headers.get("Content-Length", "")
+            return self.rfile.read(int(length)) if length.isdecimal() and int(length) <= MAX_EVENT_LENGTH else None
+        body = b""
+        while match := re.match(rb"[0-9A-Fa-f]+", self.rfile.readline(MAX_EVENT_LENGTH)):
+            chunk_length = int(match[0], 16)
+            if len(body) + chunk_length > MAX_EVENT_LENGTH:
+                break
+            body += self.rfile.read(chunk_length)
+            self.rfile.readline(MAX_EVENT_LENGTH)
+            if chunk_length == 0:
+                return body
+        return None
 
     def send_text(self, status: HTTPStatus, text: str, location: str | None = None) -> None:
         self.send_response(status)

@@ -191,13 +191,16 @@ fn example_site_has_one_url_through_a_lapse_and_a_renewal() {
     let site = Process::spawn(command.env("MEMBERSHIP_URL", format!("http://127.0.0.1:{}", service.port.number)));
     site.wait_for_stderr("listening");
 
-    let deliver_event = |kind: &str, created: u64, secret: &str| {
+    let sign_event = |kind: &str, created: u64, secret: &str| {
         let body = json!({ "type": kind, "created": created, "email": "ada@example.org" }).to_string();
         cluster.write_file("event.json", &body);
         let arguments = format!("dgst -sha256 -hmac {secret} -r event.json");
         let mut digest = Process::spawn(&mut cluster.create_command("openssl", &arguments));
         digest.assert_exit(0);
-        let header = format!("X-Signature: {}\r\n", &digest.get_stdout_text()[..64]);
+        (body, format!("X-Signature: {}\r\n", &digest.get_stdout_text()[..64]))
+    };
+    let deliver_event = |kind: &str, created: u64, secret: &str| {
+        let (body, header) = sign_event(kind, created, secret);
         send_request(port.number, "POST /webhook", &header, &body).unwrap().0
     };
     let open_briefing = |headers: &str| {
@@ -215,4 +218,12 @@ fn example_site_has_one_url_through_a_lapse_and_a_renewal() {
     }
     assert_eq!(deliver_event("subscription.renewed", 300, "secret"), 204);
     assert!(is_link_admitted(&cluster, &open_briefing(login).unwrap()));
+
+    let (body, header) = sign_event("subscription.ended", 400, "secret");
+    let chunks = format!("a\r\n{}\r\n{:x}\r\n{}\r\n0\r\n\r\n", &body[..10], body.len() - 10, &body[10..]);
+    let headers = format!("{header}Transfer-Encoding: chunked\r\n");
+    assert_eq!(send_request(port.number, "POST /webhook", &headers, &chunks).unwrap().0, 204);
+    assert_eq!(open_briefing(login), Err(403));
+    service.set_status("ayşe", "active", 100);
+    assert_eq!(open_briefing("X-Forwarded-Email: ayşe@example.org\r\n"), Ok(service.get_link("ayşe").unwrap()));
 }
