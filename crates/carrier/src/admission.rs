@@ -14,7 +14,7 @@ use blindrelay_transport::RateLimit;
 const FAIR_ADDRESS_SESSION_COUNT: usize = 8;
 /// New sessions per second from one address, for each session that it may hold. The burst is twice this.
 const SESSION_RATE_FACTOR: f64 = 0.5;
-/// Datagrams per second from one address, for each session that it may hold.
+/// Datagrams per second from one address, for each session that it may hold. Other input that costs time counts as datagrams.
 const DATAGRAM_RATE_FACTOR: f64 = 20.0;
 /// The least rate limit of an address's datagrams. It carries a publisher of 70 Mbit/s.
 const MIN_DATAGRAM_RATE: f64 = 10_000.0;
@@ -177,21 +177,35 @@ impl Permit {
         &self.table
     }
 
-    /// Returns whether the client's `datagram` may go to the node, and counts it otherwise.
-    pub fn check_datagram(&self, now: Instant, datagram: &[u8]) -> bool {
-        let reason = match datagram.len() {
-            1..=MAX_DATAGRAM_LENGTH if self.admit_datagram(now) => return true,
-            1..=MAX_DATAGRAM_LENGTH => "address_datagram_rate_exceeded",
-            _ => "invalid_datagram_length",
-        };
-        self.table.count_event(reason);
-        false
+    /// Returns whether the client's `datagram` has a valid length, and counts it otherwise.
+    pub fn check_datagram(&self, datagram: &[u8]) -> bool {
+        let is_valid = (1..=MAX_DATAGRAM_LENGTH).contains(&datagram.len());
+        if !is_valid {
+            self.table.count_event("invalid_datagram_length");
+        }
+        is_valid
     }
 
-    /// Returns whether the rate limit of the client's address allows another datagram to the node.
-    fn admit_datagram(&self, now: Instant) -> bool {
-        let rate = self.table.limits.max_address_session_count as f64 * DATAGRAM_RATE_FACTOR;
-        lock_mutex(&self.datagram_rate).consume_token(now, rate.max(MIN_DATAGRAM_RATE))
+    /// Charges `datagram_count` to the rate limit of the client's address, even beyond it. Returns whether room is left.
+    pub fn charge_input(&self, now: Instant, datagram_count: usize) -> bool {
+        let rate = self.get_datagram_rate();
+        let mut limit = lock_mutex(&self.datagram_rate);
+        limit.charge_tokens(now, rate, datagram_count);
+        limit.get_usage(now) < 1.0
+    }
+
+    /// Charges one datagram or frame to the rate limit of the client's address. Returns whether that had room, and
+    /// counts the event otherwise.
+    pub fn admit_input(&self, now: Instant) -> bool {
+        let is_admitted = lock_mutex(&self.datagram_rate).consume_token(now, self.get_datagram_rate());
+        if !is_admitted {
+            self.table.count_event("address_datagram_rate_exceeded");
+        }
+        is_admitted
+    }
+
+    fn get_datagram_rate(&self) -> f64 {
+        (self.table.limits.max_address_session_count as f64 * DATAGRAM_RATE_FACTOR).max(MIN_DATAGRAM_RATE)
     }
 }
 
@@ -257,8 +271,8 @@ mod tests {
     fn sessions_of_one_address_share_a_datagram_rate() {
         let table = create_table(100, 10);
         let permits = [(); 2].map(|()| admit_session(&table, 0, "192.0.2.1").unwrap());
-        let admitted_count = (0..50_000).filter(|index| permits[index % 2].admit_datagram(Instant::ZERO)).count();
+        let admitted_count = (0..50_000).filter(|index| permits[index % 2].admit_input(Instant::ZERO)).count();
         assert_eq!(admitted_count, 2 * MIN_DATAGRAM_RATE as usize);
-        assert!(admit_session(&table, 0, "192.0.2.2").unwrap().admit_datagram(Instant::ZERO));
+        assert!(admit_session(&table, 0, "192.0.2.2").unwrap().admit_input(Instant::ZERO));
     }
 }

@@ -22,8 +22,13 @@ impl RateLimit {
     pub fn consume_token(&mut self, now: Instant, rate: f64) -> bool {
         let has_token = self.get_usage(now) < 1.0;
         if has_token {
-            self.full_time = self.full_time.max(now) + Duration::from_secs_f64(1.0 / rate);
+            self.charge_tokens(now, rate, 1);
         }
         has_token
+    }
+
+    /// Takes `token_count` tokens for work that is already done. What the bucket lacks delays its refill.
+    pub fn charge_tokens(&mut self, now: Instant, rate: f64, token_count: usize) {
+        self.full_time = self.full_time.max(now) + Duration::from_secs_f64(token_count as f64 / rate);
     }
 }

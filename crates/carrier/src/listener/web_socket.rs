@@ -20,12 +20,16 @@ use crate::admission::SessionTable;
 use crate::pacer::HandshakePacer;
 use crate::session::{Event, SessionId};
 use crate::tls::CertificateResolver;
-use crate::web_socket::{ServerConfig, Session, SessionClosed};
+use crate::web_socket::{ReadState, ServerConfig, Session, SessionClosed};
 
 const LISTEN_BACKLOG: i32 = 4096;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 /// The most connections that a turn accepts, and the most that it reads.
 const MAX_RECEIVE_COUNT: usize = 32;
+/// The most sessions in each queue for a TLS handshake.
+const MAX_QUEUED_COUNT: usize = 4096;
+/// How long a session is not read after its address has used up its rate.
+const THROTTLE_DURATION: Duration = Duration::from_millis(50);
 /// The sessions' deadlines are checked at this interval.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(500);
 const LISTENER_TOKEN: Token = Token(FIRST_TOKEN.0 + 1);
@@ -34,11 +38,17 @@ const FIRST_SESSION_TOKEN: Token = Token(FIRST_TOKEN.0 + 2);
 
 struct Entry {
     session: Session<TcpStream>,
-    /// Whether the session is in `ready_ids`.
+    /// Whether the session is in `ready_ids` or `throttled_ids`.
     is_ready: bool,
     /// Whether the session is in `unflushed_ids`.
     needs_flush: bool,
     is_closed: bool,
+}
+
+impl Entry {
+    fn has_unanswered_hello(&self) -> bool {
+        !self.is_closed && self.session.has_unanswered_hello()
+    }
 }
 
 /// Serves WebSocket for one thread. Dropping it closes its sessions.
@@ -49,6 +59,12 @@ pub struct WebSocketListener {
     config: ServerConfig,
     entries: Slab<Entry>,
     ready_ids: VecDeque<SessionId>,
+    throttled_ids: VecDeque<SessionId>,
+    /// When `throttled_ids` are read again.
+    resume_time: Option<Instant>,
+    /// The sessions whose ClientHello waits for the pacer. The second queue has the addresses with many sessions, and is
+    /// served only while the first is empty.
+    hello_queues: [VecDeque<SessionId>; 2],
     unflushed_ids: Vec<SessionId>,
     /// When to accept connections. `None` waits for the socket.
     accept_time: Option<Instant>,
@@ -76,6 +92,9 @@ impl WebSocketListener {
                 config: config.clone(),
                 entries: Slab::new(),
                 ready_ids: VecDeque::new(),
+                throttled_ids: VecDeque::new(),
+                resume_time: None,
+                hello_queues: Default::default(),
                 unflushed_ids: Vec::new(),
                 accept_time: None,
                 pacer: HandshakePacer::default(),
@@ -91,11 +110,6 @@ impl WebSocketListener {
         self.local_address
     }
 
-    /// Returns when the next connection is accepted. Until then it waits in the kernel's backlog.
-    fn get_accept_time(&self) -> Option<Instant> {
-        self.accept_time.map(|time| time.max(self.pacer.next_time()))
-    }
-
     fn accept_connection(&mut self, now: Instant) -> io::Result<()> {
         let (mut stream, address) = self.socket.accept()?;
         configure_tunnel_socket(&stream);
@@ -103,10 +117,51 @@ impl WebSocketListener {
         let registry = self.registry.as_ref().expect("the listener is registered");
         registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
         if let Some(session) = Session::accept(now, stream, address, &self.config, &self.table) {
-            self.pacer.record_handshake(now);
             self.entries.insert(Entry { session, is_ready: false, needs_flush: false, is_closed: false });
         }
         Ok(())
+    }
+
+    /// Starts the TLS handshakes that the pacer allows.
+    fn answer_hellos(&mut self, now: Instant) {
+        while self.pacer.next_time() <= now
+            && let Some(id) = self.hello_queues.iter_mut().find_map(VecDeque::pop_front)
+        {
+            let Some(entry) = self.schedule_flush(id).filter(|entry| entry.has_unanswered_hello()) else { continue };
+            entry.is_closed = entry.session.answer_hello().is_err();
+            self.pacer.record_handshake(now);
+            self.schedule_read(id);
+        }
+    }
+
+    fn schedule_read(&mut self, id: SessionId) {
+        if self.entries.get_mut(id.0).is_some_and(|entry| !std::mem::replace(&mut entry.is_ready, true)) {
+            self.ready_ids.push_back(id);
+        }
+    }
+
+    fn read_session(&mut self, now: Instant, id: SessionId, handle_event: &mut impl FnMut(SessionId, Event<'_>)) {
+        let Some(entry) = self.schedule_flush(id).filter(|entry| !entry.is_closed) else { return };
+        let result = entry.session.receive(now, &mut |event| handle_event(id, event));
+        entry.is_ready = matches!(result, Ok(ReadState::Ready | ReadState::Throttled));
+        match result {
+            Ok(ReadState::Drained) => {}
+            Ok(ReadState::Ready) => self.ready_ids.push_back(id),
+            Ok(ReadState::Throttled) => {
+                self.throttled_ids.push_back(id);
+                self.resume_time.get_or_insert(now + THROTTLE_DURATION);
+            }
+            Ok(ReadState::HelloReceived) => {
+                let index = usize::from(entry.session.is_address_crowded());
+                if self.hello_queues[index].len() < MAX_QUEUED_COUNT {
+                    self.hello_queues[index].push_back(id);
+                } else {
+                    self.table.count_event("handshake_queue_full");
+                    self.close_session(now, id);
+                }
+            }
+            Err(SessionClosed) => entry.is_closed = true,
+        }
     }
 
     /// Returns the entry of the session `id`, and makes the next `flush` serve it.
@@ -128,18 +183,15 @@ impl Listener for WebSocketListener {
     fn handle_ready(&mut self, token: Token) {
         if token == LISTENER_TOKEN {
             self.accept_time.get_or_insert(Instant::ZERO);
-        } else if let Some(index) = token.0.checked_sub(FIRST_SESSION_TOKEN.0)
-            && let Some(entry) = self.entries.get_mut(index)
-            && !std::mem::replace(&mut entry.is_ready, true)
-        {
-            self.ready_ids.push_back(SessionId(index));
+        } else if let Some(index) = token.0.checked_sub(FIRST_SESSION_TOKEN.0) {
+            self.schedule_read(SessionId(index));
         }
     }
 
     fn receive(&mut self, handle_event: &mut impl FnMut(SessionId, Event<'_>)) -> bool {
         let now = get_instant();
         for _ in 0..MAX_RECEIVE_COUNT {
-            if self.get_accept_time().is_none_or(|time| time > now) {
+            if self.accept_time.is_none_or(|time| time > now) {
                 break;
             }
             match self.accept_connection(now) {
@@ -151,14 +203,14 @@ impl Listener for WebSocketListener {
                 }
             }
         }
+        self.answer_hellos(now);
+        // A session that uses up the rate is throttled last, so that the address's other sessions go first now.
+        if self.resume_time.take_if(|time| *time <= now).is_some() {
+            self.ready_ids.append(&mut self.throttled_ids);
+        }
         for _ in 0..self.ready_ids.len().min(MAX_RECEIVE_COUNT) {
             let Some(id) = self.ready_ids.pop_front() else { break };
-            let Some(entry) = self.schedule_flush(id).filter(|entry| !entry.is_closed) else { continue };
-            let result = entry.session.receive(now, &mut |event| handle_event(id, event));
-            (entry.is_ready, entry.is_closed) = (result == Ok(true), result == Err(SessionClosed));
-            if entry.is_ready {
-                self.ready_ids.push_back(id);
-            }
+            self.read_session(now, id, handle_event);
         }
         !self.ready_ids.is_empty()
     }
@@ -185,6 +237,9 @@ impl Listener for WebSocketListener {
             for id in expired.map(|(index, _)| SessionId(index)).collect::<Vec<_>>() {
                 self.close_session(now, id);
             }
+            for queue in &mut self.hello_queues {
+                queue.retain(|id| self.entries.get(id.0).is_some_and(Entry::has_unanswered_hello));
+            }
         }
         for id in self.unflushed_ids.drain(..) {
             let entry = &mut self.entries[id.0];
@@ -205,7 +260,9 @@ impl Listener for WebSocketListener {
         if !self.ready_ids.is_empty() || !self.unflushed_ids.is_empty() {
             return Some(Instant::ZERO);
         }
-        find_earliest([self.get_accept_time(), (!self.entries.is_empty()).then_some(self.sweep_time)])
+        let hello_time = self.hello_queues.iter().any(|queue| !queue.is_empty()).then_some(self.pacer.next_time());
+        let sweep_time = (!self.entries.is_empty()).then_some(self.sweep_time);
+        find_earliest([self.accept_time, hello_time, self.resume_time, sweep_time])
     }
 }
 

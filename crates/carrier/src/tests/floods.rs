@@ -130,3 +130,35 @@ fn forged_handshakes_at_a_busy_server_delay_a_lossy_client_by_about_a_round_trip
     let (median, slow) = (durations[100], durations[189]);
     assert!(median < Duration::from_millis(800) && slow < Duration::from_secs(2), "p50 {median:?}, p95 {slow:?}");
 }
+
+#[test]
+fn frames_of_an_open_session_count_towards_the_rate_of_its_address() {
+    const PING: u8 = 0x01;
+    // The address's burst is 20,000. Acknowledgements add a few replies.
+    for (frames, packet_count, max_reply_count) in
+        [([&[crate::frame::PATH_CHALLENGE][..], &[9; 8]].concat(), 30_000, 21_000), (vec![PING; 1200], 100, 17)]
+    {
+        let mut network = Network::<Client>::establish(0);
+        for _ in 0..packet_count {
+            network.client.send_frames(network.now, &frames, &mut network.outbox);
+            let packet = network.take_client_packet();
+            network.inject_packet(network.client_address, &packet);
+        }
+        network.run_step();
+        let reply_count = network.downlink_log.len();
+        assert!((max_reply_count / 2..=max_reply_count).contains(&reply_count), "reply_count = {reply_count}");
+    }
+}
+
+#[test]
+fn packets_before_the_first_datagram_count_towards_the_rate_of_their_address() {
+    let mut network = Network::<Client>::new(0, 0);
+    network.connect_client();
+    network.run_for(Duration::from_millis(50));
+    for _ in 0..25_000 {
+        network.client.send_frames(network.now, &[0x01], &mut network.outbox);
+        let packet = network.take_client_packet();
+        network.inject_packet(network.client_address, &packet);
+    }
+    assert!(network.table.get_counters().get("address_datagram_rate_exceeded") >= 4999);
+}

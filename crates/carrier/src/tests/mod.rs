@@ -1,4 +1,4 @@
-//! The WebTransport server in simulated time, against the emulated browser and against quinn-proto.
+//! The WebTransport server in simulated time, against the emulated browser and against quinn-proto, and the WebSocket listener.
 
 mod floods;
 mod handshakes;
@@ -6,3 +6,4 @@ mod network;
 mod open_sessions;
 mod quinn_client;
 mod shedding;
+mod web_socket;

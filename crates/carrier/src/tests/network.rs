@@ -63,6 +63,13 @@ fn is_filtered(filter: &ShortPacketFilter, packet: &[u8], entropy: &mut Entropy)
         && !entropy.generate_u64().is_multiple_of(filter.sample_interval.into())
 }
 
+pub fn create_certificate() -> crate::CertificateResolver {
+    let generated = rcgen::generate_simple_self_signed([]).unwrap();
+    let provider = rustls::crypto::aws_lc_rs::default_provider();
+    let key = CertifiedKey::from_der(vec![generated.cert.into()], generated.signing_key.into(), &provider).unwrap();
+    Arc::new(SingleCertAndKey::from(key))
+}
+
 pub struct Network<C = Client> {
     pub now: Instant,
     pub server: Server,
@@ -91,10 +98,7 @@ pub struct Network<C = Client> {
 
 impl<C: TestClient> Network<C> {
     pub fn new(seed: u64, loss_percent: u64) -> Self {
-        let generated = rcgen::generate_simple_self_signed([]).unwrap();
-        let provider = rustls::crypto::aws_lc_rs::default_provider();
-        let key = CertifiedKey::from_der(vec![generated.cert.into()], generated.signing_key.into(), &provider).unwrap();
-        let config = ServerConfig::new(Arc::new(SingleCertAndKey::from(key)));
+        let config = ServerConfig::new(create_certificate());
         let (mut entropy, table) = (Entropy::from_seed(seed), Arc::new(SessionTable::new(Limits::DEFAULT)));
         let now = Instant::ZERO + Duration::from_secs(1000);
         Self {

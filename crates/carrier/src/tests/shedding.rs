@@ -105,8 +105,35 @@ fn busy_server_reads_every_packet_of_a_handshake() {
     network.run_for(Duration::from_millis(1500));
     assert_eq!(network.client.state(), ClientState::Open);
     assert_eq!(network.read_count, network.uplink_packet_count - network.uplink.len());
-    network.run_for(Duration::from_secs(3));
+    network.client.send_datagram(network.now, &pad_datagram(b"hello"), &mut network.outbox);
+    network.run_for(Duration::from_secs(2));
+    network.send_batches(1);
     assert!(network.read_count < network.uplink_packet_count - network.uplink.len());
+}
+
+#[test]
+fn busy_server_reads_every_packet_of_a_slow_handshake_until_its_timeout() {
+    let mut network = Network::<Client>::new(0, 0);
+    add_sessions(&mut network);
+    network.connect_client();
+    network.run_for(Duration::from_secs(8));
+    assert_eq!(network.read_count, network.uplink_packet_count - network.uplink.len());
+    network.run_for(Duration::from_secs(5));
+    assert!(network.read_count < network.uplink_packet_count - network.uplink.len());
+}
+
+/// RFC 9000, section 10.2. The session then ends at its idle timeout.
+#[test]
+#[should_panic(expected = "the server has not read the close")]
+fn busy_server_reads_a_short_close() {
+    for seed in 0..4 {
+        let mut network = Network::<Client>::establish(seed);
+        add_sessions(&mut network);
+        network.run_for(Duration::from_secs(4));
+        network.client.close(network.now, &mut network.outbox);
+        network.run_for(2 * ONE_WAY_DELAY);
+        assert!(network.session.is_none(), "the server has not read the close");
+    }
 }
 
 /// RFC 9000, section 13.2.1, with the default `max_ack_delay`. The acknowledgement waits for the next batch instead.

@@ -1,6 +1,7 @@
 //! Sessions over WebSocket: each binary message holds one or more datagrams.
 
+mod hello;
 mod session;
 mod stream;
 
-pub use self::session::{ServerConfig, Session, SessionClosed};
+pub use self::session::{ReadState, ServerConfig, Session, SessionClosed};

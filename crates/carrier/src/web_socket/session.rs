@@ -6,12 +6,13 @@ use std::sync::Arc;
 
 use blindrelay_proto::Instant;
 use blindrelay_proto::gateway_message::{MAX_MESSAGE_LENGTH, MAX_SENT_LENGTH, append_datagram, split_message};
-use rustls::ServerConnection;
+use blindrelay_transport::RateLimit;
 use tungstenite::handshake::MidHandshake;
 use tungstenite::handshake::server::NoCallback;
 use tungstenite::protocol::WebSocketConfig;
 use tungstenite::{HandshakeError, Message, ServerHandshake, WebSocket};
 
+use super::hello::HelloReader;
 use super::stream::Stream;
 use crate::admission::{Carrier, Permit, SessionTable};
 use crate::session::{Event, HANDSHAKE_TIMEOUT, IDLE_TIMEOUT};
@@ -22,7 +23,16 @@ const MAX_QUEUED_LENGTH: usize = 256 * MAX_SENT_LENGTH;
 /// Viewers send little, and every session holds this much.
 const READ_BUFFER_LENGTH: usize = 4096;
 /// One call of [`Session::receive`] stops reading after this many bytes.
-const READ_BUDGET_LENGTH: usize = 64 << 10;
+const READ_BUDGET_LENGTH: usize = 32 << 10;
+/// The bytes of headers that a datagram may have, in TCP's stream. It needs about 35.
+const DATAGRAM_OVERHEAD_LENGTH: usize = 96;
+/// A session closes once it has sent this many bytes that datagrams do not account for. One incomplete TLS record, one
+/// incomplete message and the read buffer fit. Empty frames and records cost time, and never reach the rate limit.
+const MAX_UNACCOUNTED_LENGTH: usize = (17 << 10) + MAX_MESSAGE_LENGTH + READ_BUFFER_LENGTH;
+/// This many bytes of a ClientHello count as a datagram.
+const HELLO_CHARGE_LENGTH: usize = 256;
+/// A session that sends more pings and pongs a second is closed. Browsers send none, and proxies a few a minute.
+const CONTROL_FRAME_RATE: f64 = 2.0;
 
 /// The settings that all sessions share. The default has no TLS, for a reverse proxy on the same host.
 #[derive(Clone, Debug, Default)]
@@ -43,7 +53,21 @@ impl ServerConfig {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SessionClosed;
 
+/// What a session needs after [`Session::receive`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReadState {
+    /// The stream's next readiness event.
+    Drained,
+    /// Another call, because the stream may have more.
+    Ready,
+    /// Another call after a pause, because the client's address has used up its rate. TCP holds the rest back.
+    Throttled,
+    /// [`Session::answer_hello`], when the thread has the time for a TLS handshake.
+    HelloReceived,
+}
+
 enum Phase<S: Read + Write> {
+    Hello(Box<HelloReader<S>>),
     Handshake(MidHandshake<ServerHandshake<Stream<S>, NoCallback>>),
     Open(WebSocket<Stream<S>>),
     HandshakeFailed,
@@ -58,6 +82,9 @@ pub struct Session<S: Read + Write> {
     /// The messages for the next [`flush`](Self::flush).
     messages: Vec<Vec<u8>>,
     permit: Permit,
+    control_frame_rate: RateLimit,
+    /// See [`MAX_UNACCOUNTED_LENGTH`].
+    unaccounted_length: usize,
 }
 
 impl<S: Read + Write> Session<S> {
@@ -70,15 +97,19 @@ impl<S: Read + Write> Session<S> {
         table: &Arc<SessionTable>,
     ) -> Option<Self> {
         let permit = table.admit_client(now, address, Carrier::WebSocket)?;
-        let tls = config.0.clone().map(|config| ServerConnection::new(config).expect("the record length is valid"));
-        let config = WebSocketConfig::default()
-            .read_buffer_size(READ_BUFFER_LENGTH)
-            .write_buffer_size(4 * MAX_MESSAGE_LENGTH)
-            .max_write_buffer_size(MAX_QUEUED_LENGTH)
-            .max_message_size(Some(MAX_MESSAGE_LENGTH))
-            .max_frame_size(Some(MAX_MESSAGE_LENGTH));
-        let phase = Phase::Handshake(ServerHandshake::start(Stream::new(stream, tls), NoCallback, Some(config)));
-        Some(Self { phase, address, deadline: now + HANDSHAKE_TIMEOUT, messages: Vec::new(), permit })
+        let phase = match &config.0 {
+            Some(config) => Phase::Hello(Box::new(HelloReader::new(stream, config.clone()))),
+            None => start_upgrade(Stream::new(stream, None)),
+        };
+        Some(Self {
+            phase,
+            address,
+            deadline: now + HANDSHAKE_TIMEOUT,
+            messages: Vec::new(),
+            permit,
+            control_frame_rate: RateLimit::default(),
+            unaccounted_length: 0,
+        })
     }
 
     /// Returns whether the session has reported [`Event::Opened`].
@@ -86,31 +117,93 @@ impl<S: Read + Write> Session<S> {
         matches!(self.phase, Phase::Open(_))
     }
 
-    /// Reads from the stream, and returns whether that may have more. Call it when the stream is readable or writable.
-    pub fn receive(&mut self, now: Instant, handle_event: &mut impl FnMut(Event<'_>)) -> Result<bool, SessionClosed> {
-        let Phase::Open(web_socket) = &mut self.phase else {
-            let result = self.continue_handshake(now, handle_event);
-            return result.inspect_err(|_| self.permit.table().count_event("handshake_failed"));
-        };
-        web_socket.get_mut().read_budget = READ_BUDGET_LENGTH;
-        while let Some(message) = convert_result(web_socket.read())? {
-            let forward_datagram = |datagram: &[u8]| {
-                if self.permit.check_datagram(now, datagram) {
-                    handle_event(Event::Datagram(datagram));
-                }
-            };
-            let is_valid = match message {
-                Message::Binary(message) => split_message(&message, forward_datagram).is_ok(),
-                Message::Ping(_) | Message::Pong(_) => true,
-                Message::Text(_) | Message::Frame(_) => false,
-                Message::Close(_) => return Err(SessionClosed),
-            };
-            if !is_valid {
-                self.permit.table().count_event("malformed_message");
-                return Err(SessionClosed);
-            }
+    /// Returns whether the client's address had more than its fair share of sessions.
+    pub fn is_address_crowded(&self) -> bool {
+        self.permit.is_address_crowded()
+    }
+
+    /// Returns whether the session waits for [`answer_hello`](Self::answer_hello).
+    pub fn has_unanswered_hello(&self) -> bool {
+        matches!(&self.phase, Phase::Hello(reader) if reader.has_hello())
+    }
+
+    /// Starts the TLS handshake after [`ReadState::HelloReceived`]. Call [`receive`](Self::receive) next.
+    pub fn answer_hello(&mut self) -> Result<(), SessionClosed> {
+        if let Phase::Hello(reader) = std::mem::replace(&mut self.phase, Phase::HandshakeFailed)
+            && let Ok(stream) = reader.answer_hello()
+        {
+            self.phase = start_upgrade(stream);
+            return Ok(());
         }
-        Ok(web_socket.get_ref().read_budget == 0)
+        Err(self.count_close("handshake_failed"))
+    }
+
+    /// Reads from the stream. Call it when the stream is readable or writable.
+    pub fn receive(
+        &mut self,
+        now: Instant,
+        handle_event: &mut impl FnMut(Event<'_>),
+    ) -> Result<ReadState, SessionClosed> {
+        if !self.permit.charge_input(now, 0) {
+            self.permit.table().count_event("address_datagram_rate_exceeded");
+            return Ok(ReadState::Throttled);
+        }
+        let state = match &mut self.phase {
+            Phase::Open(_) => self.read_messages(now, handle_event)?,
+            Phase::Hello(reader) => {
+                let (read_length, result) = reader.read_hello();
+                self.permit.charge_input(now, read_length.div_ceil(HELLO_CHARGE_LENGTH));
+                match result {
+                    Ok(()) if read_length > 0 && reader.has_hello() => ReadState::HelloReceived,
+                    Ok(()) => ReadState::Drained,
+                    Err(_) => return Err(self.count_close("handshake_failed")),
+                }
+            }
+            _ => self.continue_handshake(now, handle_event).map_err(|_| self.count_close("handshake_failed"))?,
+        };
+        if self.unaccounted_length > MAX_UNACCOUNTED_LENGTH {
+            return Err(self.count_close("excess_framing"));
+        }
+        Ok(state)
+    }
+
+    fn count_close(&self, reason: &'static str) -> SessionClosed {
+        self.permit.table().count_event(reason);
+        SessionClosed
+    }
+
+    fn read_messages(
+        &mut self,
+        now: Instant,
+        handle_event: &mut impl FnMut(Event<'_>),
+    ) -> Result<ReadState, SessionClosed> {
+        let Phase::Open(web_socket) = &mut self.phase else { return Err(SessionClosed) };
+        web_socket.get_mut().read_budget = READ_BUDGET_LENGTH;
+        let (mut accounted_length, mut has_room) = (0, true);
+        while has_room && let Some(message) = convert_result(web_socket.read())? {
+            let mut datagram_count = 0;
+            let forward_datagram = |datagram: &[u8]| {
+                datagram_count += 1;
+                accounted_length += datagram.len() + DATAGRAM_OVERHEAD_LENGTH;
+                handle_event(Event::Datagram(datagram));
+            };
+            match message {
+                Message::Binary(message) if split_message(&message, forward_datagram).is_ok() => {}
+                Message::Ping(_) | Message::Pong(_) => {
+                    if !self.control_frame_rate.consume_token(now, CONTROL_FRAME_RATE) {
+                        return Err(self.count_close("control_frame_rate_exceeded"));
+                    }
+                }
+                Message::Close(_) => return Err(SessionClosed),
+                _ => return Err(self.count_close("malformed_message")),
+            }
+            has_room = self.permit.charge_input(now, datagram_count.max(1));
+        }
+        let read_length = std::mem::take(&mut web_socket.get_mut().read_length);
+        // A read costs system calls even if it completes no message.
+        self.permit.charge_input(now, usize::from(read_length > 0 && accounted_length == 0));
+        self.unaccounted_length = (self.unaccounted_length + read_length).saturating_sub(accounted_length);
+        Ok(if has_room && web_socket.get_ref().read_budget > 0 { ReadState::Drained } else { ReadState::Ready })
     }
 
     /// Queues `datagram` for [`flush`](Self::flush), so that the datagrams of one batch share a write.
@@ -138,32 +231,32 @@ impl<S: Read + Write> Session<S> {
         if now < self.deadline {
             return Ok(());
         }
-        self.permit.table().count_event(if self.has_opened() { "session_idle" } else { "handshake_failed" });
-        Err(SessionClosed)
+        Err(self.count_close(if self.has_opened() { "session_idle" } else { "handshake_failed" }))
     }
 
-    /// Returns whether the stream may have more bytes.
     fn continue_handshake(
         &mut self,
         now: Instant,
         handle_event: &mut impl FnMut(Event<'_>),
-    ) -> Result<bool, SessionClosed> {
+    ) -> Result<ReadState, SessionClosed> {
         let Phase::Handshake(mut handshake) = std::mem::replace(&mut self.phase, Phase::HandshakeFailed) else {
             return Err(SessionClosed);
         };
+        self.permit.charge_input(now, 1);
         handshake.get_mut().get_mut().read_budget = READ_BUDGET_LENGTH;
         match handshake.handshake() {
             Ok(web_socket) => {
                 (self.phase, self.deadline) = (Phase::Open(web_socket), now + IDLE_TIMEOUT);
                 handle_event(Event::Opened(self.address));
-                Ok(true)
+                Ok(ReadState::Ready)
             }
             Err(HandshakeError::Interrupted(mut handshake)) => {
                 let stream = handshake.get_mut().get_mut();
                 convert_result(stream.flush().map_err(Into::into))?;
-                let has_more = stream.read_budget == 0;
+                self.unaccounted_length += std::mem::take(&mut stream.read_length);
+                let state = if stream.read_budget == 0 { ReadState::Ready } else { ReadState::Drained };
                 self.phase = Phase::Handshake(handshake);
-                Ok(has_more)
+                Ok(state)
             }
             Err(HandshakeError::Failure(_)) => Err(SessionClosed),
         }
@@ -177,6 +270,16 @@ impl<S: Read + Write> Drop for Session<S> {
             let _ = web_socket.close(None);
         }
     }
+}
+
+fn start_upgrade<S: Read + Write>(stream: Stream<S>) -> Phase<S> {
+    let config = WebSocketConfig::default()
+        .read_buffer_size(READ_BUFFER_LENGTH)
+        .write_buffer_size(4 * MAX_MESSAGE_LENGTH)
+        .max_write_buffer_size(MAX_QUEUED_LENGTH)
+        .max_message_size(Some(MAX_MESSAGE_LENGTH))
+        .max_frame_size(Some(MAX_MESSAGE_LENGTH));
+    Phase::Handshake(ServerHandshake::start(stream, NoCallback, Some(config)))
 }
 
 /// Returns `None` if the stream would block.

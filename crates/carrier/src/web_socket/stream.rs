@@ -14,13 +14,15 @@ pub struct Stream<S: Write> {
     tls: Option<Box<ServerConnection>>,
     /// Reads report `WouldBlock` once they have taken this many bytes from `inner`, so that no client holds the thread.
     pub read_budget: usize,
+    /// The bytes from `inner` since the owner last took this count.
+    pub read_length: usize,
     has_request: bool,
     has_response: bool,
 }
 
 impl<S: Write> Stream<S> {
     pub fn new(inner: S, tls: Option<ServerConnection>) -> Self {
-        Self { inner, tls: tls.map(Box::new), read_budget: 0, has_request: false, has_response: false }
+        Self { inner, tls: tls.map(Box::new), read_budget: 0, read_length: 0, has_request: false, has_response: false }
     }
 }
 
@@ -57,6 +59,7 @@ impl<S: Read + Write> Stream<S> {
                 None => self.inner.read(buffer)?,
             };
             self.read_budget = self.read_budget.saturating_sub(length);
+            self.read_length += length;
             let Some(tls) = self.tls.as_mut().filter(|_| length > 0) else { return Ok(length) };
             if let Err(error) = tls.process_new_packets() {
                 // The alert tells the client why its handshake has failed.

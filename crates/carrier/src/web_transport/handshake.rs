@@ -14,6 +14,7 @@ use super::established::{Established, Resources};
 use super::handoff::Recorder;
 use super::http::{NO_ERROR, SESSION_STREAM_INDEX, encode_control_stream, encode_response};
 use super::redundancy::HandshakeRedundancy;
+use super::shedding::Exemption;
 use crate::admission::{Carrier, Permit, SessionTable};
 use crate::session::{Event, HANDSHAKE_TIMEOUT, IDLE_TIMEOUT, SessionId};
 
@@ -60,6 +61,7 @@ pub struct Handshake {
     redundancy: HandshakeRedundancy,
     ping_time: Instant,
     ping_count: u32,
+    _exemption: Exemption,
     table: Arc<SessionTable>,
 }
 
@@ -69,6 +71,7 @@ impl Handshake {
         connection: Connection,
         recorder: Recorder,
         phase: Phase,
+        exemption: Exemption,
         table: Arc<SessionTable>,
     ) -> Self {
         let (first_address, deadline) = (connection.remote_address(), now + HANDSHAKE_TIMEOUT);
@@ -83,7 +86,16 @@ impl Handshake {
             redundancy: HandshakeRedundancy::default(),
             ping_time: now,
             ping_count: 0,
+            _exemption: exemption,
             table,
+        }
+    }
+
+    /// Returns whether the client's address may send another packet. An unproven client has no keys for a reply yet.
+    pub fn admit_packet(&self, now: Instant) -> bool {
+        match &self.phase {
+            Phase::Admitted(permit) | Phase::Open(permit) => permit.admit_input(now),
+            Phase::Unvalidated { .. } | Phase::Closing | Phase::Closed => true,
         }
     }
 
@@ -221,7 +233,7 @@ impl Handshake {
                 (Phase::Open(permit), [SESSION_STREAM_INDEX, payload @ ..]) => {
                     self.has_datagram = true;
                     let payload = strip_padding(payload);
-                    if permit.check_datagram(now, payload) {
+                    if permit.admit_input(now) && permit.check_datagram(payload) {
                         handle_event(Event::Datagram(payload));
                     }
                 }

@@ -219,6 +219,9 @@ impl Server {
                 let Session::Handshake(handshake) = &mut self.entries.get_mut(index)?.as_mut()?.session else {
                     return Some(id);
                 };
+                if !handshake.admit_packet(now) {
+                    return None;
+                }
                 handshake.connection.handle_event(event);
                 handshake.handle_events(now, &mut |event| handle_event(id, event));
                 if handshake.is_complete() {
@@ -248,7 +251,8 @@ impl Server {
         match result {
             Ok((ConnectionHandle(index), connection)) => {
                 let recorder = recorder.expect("a connection has a TLS session");
-                let handshake = Handshake::new(now, connection, recorder, phase, self.table.clone());
+                let exemption = self.tag_clock.exempt_tag(now);
+                let handshake = Handshake::new(now, connection, recorder, phase, exemption, self.table.clone());
                 self.entries.resize_with(self.entries.len().max(index + 1), || None);
                 let session = Session::Handshake(Box::new(handshake));
                 self.entries[index] = Some(Entry { session, timer: None, local_id: None });

@@ -67,15 +67,27 @@ impl Established {
             self.permit.table().count_event(reason);
             return Ok(false);
         };
-        let mut summary = PacketSummary::default();
+        let (mut summary, mut has_ack) = (PacketSummary::default(), false);
+        // A packet from another address makes the server challenge both.
+        if source != self.path.address() && !self.permit.admit_input(now) {
+            return Ok(true);
+        }
         while !frames.is_empty() && !self.is_closed {
             let frame = read_frame(&mut frames).ok_or(ErrorCode::FrameEncoding)?;
+            // One acknowledgement in a packet is free, because the server's own packets cause it, and it needs no reply.
+            let is_free = match frame {
+                Frame::Ack(_) => !std::mem::replace(&mut has_ack, true),
+                _ => matches!(frame, Frame::Padding | Frame::Close),
+            };
+            if !is_free && !self.permit.admit_input(now) {
+                return Ok(true);
+            }
             summary.is_ack_eliciting |= !matches!(frame, Frame::Padding | Frame::Ack(_));
             summary.is_non_probing |= !frame.is_probing();
             match frame {
                 Frame::Datagram([SESSION_STREAM_INDEX, datagram @ ..]) => {
                     let datagram = strip_padding(datagram);
-                    if self.permit.check_datagram(now, datagram) {
+                    if self.permit.check_datagram(datagram) {
                         handle_event(Event::Datagram(datagram));
                     }
                 }
