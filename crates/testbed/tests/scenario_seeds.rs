@@ -27,6 +27,11 @@ fn call_links_passes_on_20_seeds() {
 }
 
 #[test]
+fn call_video_start_passes_on_4_seeds() {
+    assert_scenario_passes("call-video-start", 4);
+}
+
+#[test]
 fn timed_outages_passes() {
     assert_scenario_passes("timed-outages", 1);
 }

@@ -209,6 +209,10 @@ impl Controller {
         self.overshoot.needs_report(now, self.base_rtt())
     }
 
+    pub fn needs_ping(&self, now: Instant) -> bool {
+        self.overshoot.needs_ping(now, self.base_rtt())
+    }
+
     pub fn has_queue(&self) -> bool {
         self.has_queue
     }

@@ -11,10 +11,11 @@ use blindrelay_proto::Instant;
 use super::TARGET_DELAY_S;
 use super::sample::Sample;
 
-/// In its first period, video asks for reports if none covers a packet of the first age plus a round trip, and stops
-/// at the second.
+/// In its first period, video asks for reports if none covers a packet of the first age plus a round trip, pings at the
+/// second, and stops at the third.
 const UNPROVEN_DURATION: Duration = Duration::from_secs(4);
 const MIN_REQUESTED_AGE: Duration = Duration::from_millis(200);
+const MIN_PINGED_AGE: Duration = Duration::from_millis(350);
 const MAX_UNREPORTED_AGE: Duration = Duration::from_millis(550);
 /// A feed with audio has batches at a shorter interval.
 const MIN_PAUSE_DURATION: Duration = Duration::from_millis(180);
@@ -72,6 +73,12 @@ impl OvershootGuard {
     /// Returns whether the link must ask for a report, or its video could stop although the path carries it.
     pub fn needs_report(&self, now: Instant, round_trip: Duration) -> bool {
         self.is_unreported(now, round_trip + MIN_REQUESTED_AGE)
+    }
+
+    /// Returns whether the link must ping. Only three requested reports precede a stop, and a lossy path loses those now
+    /// and then. Behind a queue, the answers to pings cover old packets too, so that video stops all the same.
+    pub fn needs_ping(&self, now: Instant, round_trip: Duration) -> bool {
+        self.is_unreported(now, round_trip + MIN_PINGED_AGE)
     }
 
     /// Records whether the link `has_video`, and returns whether that must stop for lack of reports.

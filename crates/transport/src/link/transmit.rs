@@ -157,7 +157,9 @@ impl Link {
         }
         let burst = self.plan_burst(now);
         let is_sending = burst.get_packet_count() > 0;
-        let is_ping_due = self.get_ping_time(is_sending) <= now;
+        let is_report_overdue = is_sending && self.config.is_interactive && self.controller.needs_ping(now);
+        let is_ping_due = self.get_ping_time(is_sending) <= now
+            || (is_report_overdue && now >= self.last_ping + self.get_min_ping_interval());
         let has_control = burst.symbol_counts[Flow::Control as usize] > 0;
         let is_feedback_due = is_ping_due
             || self.get_feedback_time() <= now + self.get_feedback_lead(is_sending)
@@ -171,6 +173,7 @@ impl Link {
             signals.fill(Some(Signal::Close));
         } else if is_ping_due {
             let copy_count = 1 + (now - self.last_received).as_micros() / PING_COPY_PERIOD.as_micros();
+            let copy_count = copy_count + u128::from(is_report_overdue);
             let max_count = if self.is_overloaded() || self.saves_pings() { 1 } else { MAX_FEEDBACK_COPY_COUNT };
             signals[0] = Some(Signal::Ping { copy_count: copy_count.min(max_count.into()) as u8 });
         }
@@ -326,12 +329,15 @@ impl Link {
         (self.controller.base_rtt() + PING_INTERVAL).min(OVERLOAD_PING_INTERVAL)
     }
 
+    fn get_min_ping_interval(&self) -> Duration {
+        let interval = if self.is_overloaded() { OVERLOAD_PING_INTERVAL } else { PING_INTERVAL };
+        let is_sparing = self.may_be_narrow_call() || self.saves_pings();
+        if is_sparing { interval.max(self.get_narrow_ping_interval()) } else { interval }
+    }
+
     /// Returns when the next ping is due, or `Instant::MAX`. A responder pings only while it `is_sending`.
     fn get_ping_time(&self, is_sending: bool) -> Instant {
-        let mut min_interval = if self.is_overloaded() { OVERLOAD_PING_INTERVAL } else { PING_INTERVAL };
-        if self.may_be_narrow_call() || self.saves_pings() {
-            min_interval = min_interval.max(self.get_narrow_ping_interval());
-        }
+        let min_interval = self.get_min_ping_interval();
         if !self.is_initiator {
             let delay = if is_sending && self.saves_sends() { BUSY_RESPONDER_PING_DELAY } else { RESPONDER_PING_DELAY };
             let time = (self.last_received + delay).max(self.last_ping + min_interval * 2);
