@@ -240,6 +240,7 @@ impl RosterWatcher {
             }
             Some(LinkEvent::Reply { slot, reply: Reply::Instances { nonce, instances }, .. }) => {
                 self.receipts.handle_instances(slot, nonce, &instances);
+                self.send_receipts(endpoint, slot);
             }
             Some(LinkEvent::Reply { slot, reply: Reply::Acknowledgement { tag, result }, .. }) => {
                 self.registration.handle_acknowledgement(now, slot, tag, result);
@@ -278,7 +279,15 @@ impl RosterWatcher {
         if let Some(send_time) = self.view.get_send_time(reply.nonce).filter(|time| *time >= self.resume_time) {
             self.registration.handle_probe_reply(now, slot, send_time, &reply);
         }
-        self.view.handle_reply(slot, self.links.has_manifests(reply.manifest), reply, !is_datagram);
+        // Key distributors admit whomever the nodes allow, so a node that has lost a removal must let no key be drawn.
+        let is_current = self.links.has_manifests(reply.manifest) && self.receipts.is_node_complete(slot);
+        self.view.handle_reply(slot, is_current, reply, !is_datagram);
+    }
+
+    fn send_receipts(&mut self, endpoint: &mut Endpoint, slot: usize) {
+        if let Some(request) = self.receipts.poll_request(slot) {
+            self.links.send_request(endpoint, slot, &request);
+        }
     }
 
     fn create_probe(&self, now: Instant, feed: Option<FeedRequest>) -> Request {
@@ -328,9 +337,7 @@ impl RosterWatcher {
             for slot in 0..self.links.get_node_count() {
                 let feed = self.requires_feeds().then(|| self.view.create_request(slot, DATAGRAM_LOOKUP_COUNT));
                 self.links.send_datagram(endpoint, slot, &self.create_probe(now.instant, feed));
-                if let Some(request) = self.receipts.poll_request(slot) {
-                    self.links.send_request(endpoint, slot, &request);
-                }
+                self.send_receipts(endpoint, slot);
             }
         }
         while let Some((slot, feed)) = self.view.poll_fetch() {

@@ -71,6 +71,12 @@ impl ReceiptLog {
         node.in_flight = None;
     }
 
+    /// Returns whether the node in `slot` is known to have every revocation that it has signed.
+    pub fn is_node_complete(&self, slot: usize) -> bool {
+        let node = &self.nodes[slot].1;
+        !node.is_check_due && node.in_flight.is_none() && node.missing_indices.is_empty()
+    }
+
     /// Returns the request that is due for the node in `slot`. The newest receipts go first.
     pub fn poll_request(&mut self, slot: usize) -> Option<Request> {
         let node = &mut self.nodes[slot].1;

@@ -286,11 +286,11 @@ impl ViewTracker {
         Some((slot, self.create_request(slot, MAX_LOOKUP_COUNT)))
     }
 
-    /// Passes the page of `reply` to [`handle_page`](Self::handle_page). Unless the owner `has_manifests` of the node, it
-    /// advances no view time: one of them may revoke a ticket's issuer or a distributor.
-    pub fn handle_reply(&mut self, slot: usize, has_manifests: bool, reply: ProbeReply, is_fetched: bool) {
+    /// Passes the page of `reply` to [`handle_page`](Self::handle_page). Unless the node `is_current`, it advances
+    /// no view time: a manifest of it that the owner lacks may revoke a ticket's issuer or a distributor.
+    pub fn handle_reply(&mut self, slot: usize, is_current: bool, reply: ProbeReply, is_fetched: bool) {
         if let Some(page) = reply.page {
-            self.handle_page(slot, self.get_send_time(reply.nonce).filter(|_| has_manifests), page, is_fetched);
+            self.handle_page(slot, self.get_send_time(reply.nonce).filter(|_| is_current), page, is_fetched);
         }
     }
 

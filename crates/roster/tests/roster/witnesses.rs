@@ -29,6 +29,23 @@ fn publisher_restores_the_removals_that_a_rollback_of_all_disks_has_lost() {
     }
 }
 
+/// Key distributors admit by the roster alone, and a view time lets the publisher offer them keys.
+#[test]
+fn publisher_gets_no_view_from_a_roster_that_lacks_its_removals() {
+    let mut cluster = Cluster::start(3);
+    cluster.issue_serials(0..1000);
+    cluster.start_publisher();
+    let snapshots: Vec<_> = cluster.machines.iter().map(|machine| machine.disk.clone()).collect();
+    cluster.remove_subscribers(0..1000);
+    cluster.run_for(5_000);
+    cluster.machines.iter_mut().zip(&snapshots).for_each(|(machine, disk)| machine.disk = disk.clone());
+    let rollback_time = cluster.now.instant;
+    cluster.start_all_nodes();
+    cluster.wait_until(|cluster| cluster.publishers[0].node().view_time > Some(rollback_time));
+    let restored_counts = [0, 1, 2].map(|slot| cluster.get_node(slot).get_stats().restored_count);
+    assert!(restored_counts.iter().filter(|count| **count == 1000).count() >= 2, "{restored_counts:?}");
+}
+
 #[test]
 fn next_incarnation_enforces_and_restores_the_removals_of_the_previous_one() {
     let mut cluster = Cluster::start(1);
