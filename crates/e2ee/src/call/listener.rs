@@ -17,7 +17,8 @@ use super::slot::{CALLER_TIMEOUT, CallSlot};
 use super::{AnswerMode, CallEvent, CallId};
 use crate::output::SignalError;
 
-/// The line is busy until its caller has been silent for this long while the listener could have heard it.
+/// A caller with the invite of the current call replaces that call once it has been silent for this long while the
+/// listener could have heard it. Any other caller waits for the call's end.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(2);
 /// A caller that finds the line busy retries sooner than this. It gets the line at the moment when that is free.
 const WAITING_TIMEOUT: Duration = Duration::from_millis(700);
@@ -101,13 +102,14 @@ impl Listener {
         self.outage_end = now;
     }
 
-    /// Returns when the current caller loses the line unless it is heard.
+    /// Returns when the current caller loses the line to a holder of its invite unless it is heard.
     fn get_free_time(&self, slot: &CallSlot) -> Option<Instant> {
         slot.get_last_heard().map(|last_heard| last_heard.max(self.silence_start) + BUSY_TIMEOUT)
     }
 
-    fn is_line_free(&self, now: Instant, slot: &CallSlot) -> bool {
-        !slot.is_closing() && self.get_free_time(slot) <= Some(now)
+    fn is_line_free(&self, now: Instant, invite: InviteId, slot: &CallSlot) -> bool {
+        let is_replaceable = |session: &Session| session.invite == invite && self.get_free_time(slot) <= Some(now);
+        !slot.is_closing() && slot.get_session().is_none_or(is_replaceable)
     }
 
     pub fn set_invites(&mut self, invites: InviteTable) {
@@ -255,9 +257,9 @@ impl Listener {
             self.candidates.remove(index);
             return Ok(());
         }
-        let is_line_free = self.is_line_free(now, slot);
+        let invite = self.candidates[index].session.invite;
+        let is_line_free = self.is_line_free(now, invite, slot);
         let candidate = &mut self.candidates[index];
-        let invite = candidate.session.invite;
         candidate.session.route = route.clone();
         if let Some(reason) = slot.find_end_reason(&candidate.token) {
             slot.send_summary(now, &candidate.token, &mut candidate.session, context);
@@ -333,22 +335,24 @@ impl Listener {
         } else if self.get_ring_deadline(slot).is_some_and(|deadline| deadline <= now) {
             slot.end_call(now, CallEnd::Unanswered, context);
         }
-        if let Some(index) = self.find_waiting_candidate(now).filter(|_| self.is_line_free(now, slot)) {
+        if let Some(index) = self.find_waiting_candidate(now, slot) {
             self.connect_candidate(now, index, slot, context);
             slot.send_challenge(now, context);
         }
     }
 
-    /// Returns the first candidate that has found the line busy and still retries at `time`.
-    fn find_waiting_candidate(&self, time: Instant) -> Option<usize> {
-        let is_waiting = |candidate: &Candidate| time < candidate.session.last_heard + WAITING_TIMEOUT;
-        self.candidates.iter().position(|candidate| candidate.has_found_busy && is_waiting(candidate))
+    /// Returns the first candidate that has found the line busy, still retries at `time`, and may then have the line.
+    fn find_waiting_candidate(&self, time: Instant, slot: &CallSlot) -> Option<usize> {
+        self.candidates.iter().position(|Candidate { session, has_found_busy, .. }| {
+            *has_found_busy
+                && time < session.last_heard + WAITING_TIMEOUT
+                && self.is_line_free(time, session.invite, slot)
+        })
     }
 
     pub fn poll_timeout(&self, slot: &CallSlot) -> Option<Instant> {
         let silence_deadline = slot.get_last_heard().map(|last_heard| last_heard + CALLER_TIMEOUT);
-        let free_time = self.get_free_time(slot).filter(|_| !slot.is_closing());
-        let takeover_time = free_time.filter(|time| self.find_waiting_candidate(*time).is_some());
+        let takeover_time = self.get_free_time(slot).filter(|time| self.find_waiting_candidate(*time, slot).is_some());
         find_earliest([silence_deadline, takeover_time, self.get_ring_deadline(slot)])
     }
 }

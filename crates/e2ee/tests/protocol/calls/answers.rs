@@ -42,11 +42,38 @@ fn redial_of_a_crashed_caller_is_a_new_call_after_2_seconds() {
 }
 
 #[test]
+fn caller_with_another_invite_does_not_end_a_call_that_can_resume() {
+    let mut line = Line::connect();
+    line.parties[1].is_suspended = true;
+    for _ in 0..4 {
+        let other = line.add_caller(2, 2);
+        line.run(3500);
+        assert_eq!(line.parties[other].events, [CallEvent::Ended(CallEnd::Busy)]);
+    }
+    line.parties[1].is_suspended = false;
+    line.run(3000);
+    let listener = &line.parties[LISTENER];
+    assert_eq!((listener.count_calls(), listener.get_end(), line.parties[1].get_end()), (1, None, None));
+}
+
+#[test]
+fn caller_with_another_invite_gets_the_line_when_the_call_times_out() {
+    let mut line = Line::connect();
+    line.parties[1].is_suspended = true;
+    line.run(14_000);
+    let other = line.add_caller(2, 2);
+    line.run(1500);
+    let listener = &line.parties[LISTENER];
+    assert_eq!((listener.count_calls(), listener.get_end()), (2, Some(CallEnd::TimedOut)));
+    assert_eq!(listener.get_safety_codes()[1..], line.parties[other].get_safety_codes());
+}
+
+#[test]
 fn replaced_caller_learns_of_its_end_after_later_calls() {
     for absence_ms in [0, 20_000] {
         let mut line = Line::connect();
         line.parties[1].is_suspended = true;
-        let second = line.add_caller(2, 2);
+        let second = line.add_caller(1, 1);
         line.run(3000);
         line.parties[second].session.hang_up(get_now(line.time_ms));
         line.run(1000 + absence_ms);
