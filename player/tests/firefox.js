@@ -1,14 +1,10 @@
 // Stock Firefox. Playwright drives only its own build, so Puppeteer supplies the part of its interface that `CallPage` uses.
 
-import { existsSync } from "node:fs";
-import { mkdtemp, rm } from "node:fs/promises";
-import { tmpdir } from "node:os";
-import { join } from "node:path";
-
 import puppeteer from "puppeteer-core";
 
 import { findProgram } from "./browser.js";
-import { Process, TIMEOUT_MS, waitUntil } from "./cluster.js";
+import { TIMEOUT_MS } from "./cluster.js";
+import { SoundServer } from "./sound-server.js";
 
 /** @import { Browser } from "playwright-core" */
 /** @import { ElementHandle, Page } from "puppeteer-core" */
@@ -20,7 +16,7 @@ function adaptPage(page) {
   const clickButton = async (/** @type {string} */ name) => {
     const findButton = (/** @type {string} */ name) =>
       [...document.querySelectorAll("button")].find(
-        (button) => button.innerText.trim() === name && button.checkVisibility(),
+        (button) => button.innerText.trim() === name && button.checkVisibility() && !button.ariaDisabled,
       );
     await /** @type {ElementHandle} */ (await page.waitForFunction(findButton, {}, name)).click();
   };
@@ -53,23 +49,9 @@ function adaptPage(page) {
  */
 export async function launchFirefox(toneHz) {
   // Without an audio device, Firefox runs no audio graph.
-  const directory = await mkdtemp(join(tmpdir(), "blindrelay-sound-"));
-  const socketPath = join(directory, "socket");
-  const modules = [
-    "-L",
-    "module-null-sink norewinds=1",
-    "-L",
-    `module-native-protocol-unix auth-anonymous=1 socket=${socketPath}`,
-  ];
-  const environment = [`HOME=${directory}`, `XDG_RUNTIME_DIR=${directory}`];
-  const soundServer = new Process(
-    "env",
-    [...environment, "pulseaudio", "-n", "--exit-idle-time=-1", ...modules],
-    directory,
-  );
-  await waitUntil(() => existsSync(socketPath), Boolean);
+  const soundServer = await SoundServer.start("Speaker");
   const browser = await puppeteer.launch({
-    env: { ...process.env, PULSE_SERVER: `unix:${socketPath}` },
+    env: soundServer.environment,
     browser: "firefox",
     executablePath: findProgram("firefox-esr", "FIREFOX"),
     acceptInsecureCerts: true,
@@ -80,10 +62,7 @@ export async function launchFirefox(toneHz) {
       "media.navigator.audio.fake_frequency": toneHz,
     },
   });
-  const close = async () => {
-    await Promise.all([browser.close(), soundServer.stopProcess()]);
-    await rm(directory, { recursive: true });
-  };
+  const close = () => Promise.all([browser.close(), soundServer.stop()]).then(() => {});
   const adapter = { newPage: async () => adaptPage(await browser.newPage()), close };
   return /** @type {Browser} */ (adapter);
 }

@@ -1,8 +1,8 @@
 // Encodes the capture worklet's packets as Opus at a constant rate, since varying sizes would reveal speech.
 
+import { AudioClock, PACKET_DURATION_US } from "./audio-clock.js";
 import { SAMPLE_RATE } from "./jitter-buffer.js";
 
-const PACKET_DURATION_US = 20_000;
 export const MAX_AUDIO_BITRATE = 32_000;
 
 /**
@@ -29,9 +29,7 @@ export class MicrophoneEncoder {
   /** It applies once the encoder is idle. */
   bitrate = MAX_AUDIO_BITRATE;
   #configuredBitrate = 0;
-  /** The timestamp of the next packet, and when that began. It leaves room for pictures that precede the first. */
-  #timestampUs = 1_000_000;
-  #packetStartMs = performance.now();
+  #clock = new AudioClock(performance.now());
   /**
    * The timestamps and the nominal lengths of the packets in the encoder. Its own timestamps differ between browsers.
    * @type {[number, number][]}
@@ -56,7 +54,7 @@ export class MicrophoneEncoder {
 
   /** Returns the timestamp of what is captured now. */
   getTimestampUs() {
-    return this.#timestampUs + Math.round((performance.now() - this.#packetStartMs) * 1000);
+    return this.#clock.getTimestampUs(performance.now());
   }
 
   close() {
@@ -84,7 +82,7 @@ export class MicrophoneEncoder {
       [this.#encoder, this.#configuredBitrate, this.#pendingPackets] = [this.#createEncoder(), 0, []];
     }
     const format = "f32-planar";
-    const [timestamp, numberOfFrames] = [this.#timestampUs, data.length];
+    const [timestamp, numberOfFrames] = [this.#clock.addPacket(performance.now()), data.length];
     const audio = new AudioData({
       format,
       sampleRate: SAMPLE_RATE,
@@ -101,7 +99,5 @@ export class MicrophoneEncoder {
     this.#pendingPackets.push([timestamp, Math.ceil((this.#configuredBitrate * PACKET_DURATION_US) / 8e6)]);
     this.#encoder.encode(audio);
     audio.close();
-    this.#timestampUs += PACKET_DURATION_US;
-    this.#packetStartMs = performance.now();
   }
 }

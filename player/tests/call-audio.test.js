@@ -1,0 +1,81 @@
+// A sender's audio clock, and a desk whose speaker is disconnected.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { chromium } from "playwright-core";
+
+import { AudioClock } from "../src/media/audio-clock.js";
+import { findProgram } from "./browser.js";
+import { CallPage, startCallCluster } from "./call-page.js";
+import { waitUntil } from "./cluster.js";
+import { SoundServer } from "./sound-server.js";
+
+/**
+ * Passes packets that arrive at `arrivalsMs` to a clock. Returns their timestamps, and the largest step back of the clock.
+ * @param {number[]} arrivalsMs
+ */
+function runClock(arrivalsMs) {
+  const clock = new AudioClock(0);
+  let maxStepBackMs = 0;
+  const timestampsMs = arrivalsMs.map((nowMs) => {
+    const previousUs = clock.getTimestampUs(nowMs);
+    const timestampUs = clock.addPacket(nowMs);
+    maxStepBackMs = Math.max(maxStepBackMs, (previousUs - clock.getTimestampUs(nowMs)) / 1000);
+    return timestampUs / 1000;
+  });
+  const skewMs = clock.getTimestampUs(Number(arrivalsMs.at(-1))) / 1000 - Number(timestampsMs.at(-1));
+  return { durationMs: Number(timestampsMs.at(-1)) - Number(timestampsMs[0]), maxStepBackMs, skewMs };
+}
+
+/** The times at which 500 packets are complete. */
+const CAPTURE_TIMES_MS = Array.from({ length: 500 }, (_, index) => 20 * (index + 1));
+
+test("the audio clock skips a gap of the device, and does not step back", () => {
+  for (const gapMs of [200, 1000, 20_000]) {
+    const result = runClock(CAPTURE_TIMES_MS.map((timeMs) => (timeMs > 2000 ? timeMs + gapMs : timeMs)));
+    assert.deepEqual(result, { durationMs: 9980 + gapMs, maxStepBackMs: 0, skewMs: 20 });
+  }
+});
+
+test("a stalled worker, a device's long buffer and a drifting device add no gap", () => {
+  for (const [name, getArrivalMs] of Object.entries({
+    stall: (/** @type {number} */ timeMs) => (timeMs > 2000 ? Math.max(timeMs, 6000 + timeMs / 10) : timeMs),
+    buffer: (/** @type {number} */ timeMs) => Math.ceil(timeMs / 200) * 200,
+    slow: (/** @type {number} */ timeMs) => timeMs * 1.05,
+    fast: (/** @type {number} */ timeMs) => timeMs * 0.95,
+  })) {
+    const { durationMs, maxStepBackMs, skewMs } = runClock(CAPTURE_TIMES_MS.map(getArrivalMs));
+    assert.equal(durationMs, 9980, name);
+    assert.ok(maxStepBackMs <= 20 && skewMs <= 40, `${name}: ${[maxStepBackMs, skewMs]}`);
+  }
+});
+
+test("a desk whose chosen speaker is disconnected says so, and rings on the default one", async (context) => {
+  const [cluster, sound] = await Promise.all([startCallCluster(context, 1), SoundServer.start("Laptop", "Headset")]);
+  const browser = await chromium.launch({
+    executablePath: findProgram("chromium", "CHROMIUM"),
+    args: ["--disable-gpu", "--ignore-certificate-errors", "--use-fake-ui-for-media-stream"],
+    ignoreDefaultArgs: ["--mute-audio"],
+    env: sound.environment,
+  });
+  context.after(() => browser.close().then(() => sound.stop()));
+  const desk = await CallPage.openDesk(browser, cluster);
+  const link = await desk.createLink("Ada");
+  await desk.pressButton("Devices");
+  await desk.page.selectOption("#speaker-choice", { label: "Headset" });
+  await waitUntil(
+    () => sound.listActiveSpeakers(),
+    (names) => names.includes("Headset"),
+  );
+  await sound.disconnectSpeaker("Headset");
+  await desk.waitForText("#notice", "the default speaker");
+
+  const source = await CallPage.open(browser, link);
+  await source.pressButton("Call");
+  // This browser has no microphone.
+  await source.pressButton("Call without microphone");
+  await desk.waitForState("ringing", "Ada is calling");
+  await desk.waitForTone(784);
+  assert.deepEqual([...desk.errors, ...source.errors], []);
+});

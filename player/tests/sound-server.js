@@ -1,0 +1,70 @@
+// A PulseAudio server whose speakers can be connected and disconnected.
+
+import { execFile } from "node:child_process";
+import { existsSync } from "node:fs";
+import { mkdtemp, rm, writeFile } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { promisify } from "node:util";
+
+import { Process, waitUntil } from "./cluster.js";
+
+export class SoundServer {
+  /** @type {Map<string, string>} */
+  #moduleIds = new Map();
+  #directory;
+  #process;
+
+  /** @param {string} directory */
+  constructor(directory) {
+    const socketPath = join(directory, "socket");
+    const variables = [`HOME=${directory}`, `XDG_RUNTIME_DIR=${directory}`, `PULSE_CONFIG=${directory}/daemon.conf`];
+    const module = `module-native-protocol-unix auth-anonymous=1 socket=${socketPath}`;
+    this.#directory = directory;
+    this.#process = new Process(
+      "env",
+      [...variables, "pulseaudio", "-n", "--exit-idle-time=-1", "-L", module],
+      directory,
+    );
+    /** The environment of a program that uses this server. */
+    this.environment = { ...process.env, PULSE_SERVER: `unix:${socketPath}` };
+  }
+
+  /** @param {string[]} speakerNames The first is the default. */
+  static async start(...speakerNames) {
+    const directory = await mkdtemp(join(tmpdir(), "blindrelay-sound-"));
+    // A stream ends with its device, and is not moved to another.
+    await writeFile(join(directory, "daemon.conf"), "rescue-streams = no\n");
+    const server = new SoundServer(directory);
+    await waitUntil(() => existsSync(join(directory, "socket")), Boolean);
+    for (const name of speakerNames) {
+      const properties = `sink_name=${name} norewinds=1 sink_properties=device.description=${name}`;
+      server.#moduleIds.set(name, await server.runCommand(`load-module module-null-sink ${properties}`));
+    }
+    await server.runCommand(`set-default-sink ${speakerNames[0]}`);
+    return server;
+  }
+
+  /** @param {string} args Of `pactl`. */
+  async runCommand(args) {
+    return (await promisify(execFile)("pactl", args.split(" "), { env: this.environment })).stdout.trim();
+  }
+
+  /** @param {string} name */
+  disconnectSpeaker(name) {
+    return this.runCommand(`unload-module ${this.#moduleIds.get(name)}`);
+  }
+
+  /** Returns the names of the speakers that have a stream. */
+  async listActiveSpeakers() {
+    const listRows = async (/** @type {string} */ kind) =>
+      (await this.runCommand(`list short ${kind}`)).split("\n").map((line) => line.split("\t"));
+    const activeIndexes = (await listRows("sink-inputs")).map(([, sinkIndex]) => sinkIndex);
+    return (await listRows("sinks")).flatMap(([index, name]) => (activeIndexes.includes(index) ? [name] : []));
+  }
+
+  async stop() {
+    await this.#process.stopProcess();
+    await rm(this.#directory, { recursive: true });
+  }
+}
