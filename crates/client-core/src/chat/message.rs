@@ -42,6 +42,8 @@ pub enum Body {
     Air(AirMessage),
     Vp8Request,
     Vp8Permission,
+    /// It precedes the cancellation of a file that the party cannot read or store.
+    Failure,
 }
 
 impl Body {

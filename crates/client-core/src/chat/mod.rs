@@ -24,6 +24,8 @@ pub const MAX_TEXT_LENGTH: usize = 16 << 10;
 pub const MAX_FILE_LENGTH: u64 = 1 << 30;
 /// The most files of one direction that are offered or under way.
 const MAX_FILE_COUNT: usize = 16;
+/// The most files that wait to be offered.
+const MAX_QUEUED_FILE_COUNT: usize = 4096;
 /// The most texts of one direction that await their confirmation.
 const MAX_TEXT_COUNT: usize = 256;
 /// Beyond this many unsent messages, a peer that does not read gets no further replies.
@@ -54,7 +56,7 @@ pub enum ChatError {
     /// The file exceeds [`MAX_FILE_LENGTH`].
     #[error("the file is larger than 1 GiB")]
     FileTooLarge,
-    /// 256 texts or 16 files are pending.
+    /// 256 texts are pending, or 4,096 files wait to be offered.
     #[error("too many earlier texts or files are still pending")]
     TooManyPending,
 }
@@ -70,6 +72,9 @@ pub enum ChatFailure {
     /// The other party has, or it has called [`Chat::reject_text`].
     #[error("the other party declined or cancelled it")]
     PeerCancelled,
+    /// The other party has called [`Chat::abort_file`].
+    #[error("the other party could not read or store it")]
+    PeerFailed,
     /// The bytes differ from the offered length or from the sender's digest.
     #[error("its length or its digest does not match")]
     Damaged,
@@ -106,6 +111,8 @@ enum Phase {
     Accepted,
     /// The digest is sent, or verified.
     Ended,
+    /// The sender has cancelled after sending the digest. The receiver's answer decides the outcome.
+    Cancelling,
 }
 
 #[derive(Default)]
@@ -133,6 +140,8 @@ pub struct Chat {
     /// The other party's texts that the owner has neither confirmed nor rejected, oldest first.
     received_texts: Vec<ItemId>,
     files: BTreeMap<ItemId, File>,
+    /// The identifiers, names and lengths of the files beyond `MAX_FILE_COUNT`.
+    queued_files: VecDeque<(ItemId, String, u64)>,
     outbox: VecDeque<Message>,
     events: VecDeque<ChatEvent>,
     air_message: Option<AirMessage>,
@@ -195,11 +204,17 @@ impl Chat {
     }
 
     /// Offers a file of `length` bytes, which [`get_file_request`](Self::get_file_request) asks for once it is accepted.
+    /// Beyond 16 pending files, the offer waits for the end of an earlier one.
     pub fn offer_file(&mut self, name: &str, length: u64) -> Result<ItemId, ChatError> {
-        self.check_offer(false, length)?;
+        if length > MAX_FILE_LENGTH {
+            return Err(ChatError::FileTooLarge);
+        }
+        if self.queued_files.len() >= MAX_QUEUED_FILE_COUNT {
+            return Err(ChatError::TooManyPending);
+        }
         let id = self.allocate_id();
-        self.files.insert(id, File { length, ..File::default() });
-        self.queue_message(id, Body::Offer { name: sanitize_file_name(name), length });
+        self.queued_files.push_back((id, sanitize_file_name(name), length));
+        self.offer_queued_files();
         Ok(id)
     }
 
@@ -219,11 +234,31 @@ impl Chat {
         }
     }
 
-    /// Declines, withdraws or aborts a file of either direction.
+    /// Declines or withdraws a file of either direction. One that the other party has confirmed meanwhile completes.
     pub fn cancel_file(&mut self, id: ItemId) {
+        if let Some(index) = self.queued_files.iter().position(|(queued_id, ..)| *queued_id == id) {
+            self.queued_files.remove(index);
+            return self.events.push_back(ChatEvent::Failed { id, failure: ChatFailure::Cancelled });
+        }
+        let has_unsent_data = self.outbox.iter().any(|message| message.id == id && message.body.is_file_data());
+        let Some(file) = self.files.get_mut(&id).filter(|file| file.phase != Phase::Cancelling) else { return };
+        if !id.is_incoming() && file.phase == Phase::Ended && !has_unsent_data {
+            file.phase = Phase::Cancelling;
+        } else {
+            self.fail_file(id, ChatFailure::Cancelled);
+        }
+        self.queue_message(id, Body::Cancellation);
+        self.offer_queued_files();
+    }
+
+    /// Cancels a file that this party cannot read or store, and tells the other party so.
+    pub fn abort_file(&mut self, id: ItemId) {
         if self.files.contains_key(&id) {
             self.fail_file(id, ChatFailure::Cancelled);
+            // A party of release 0.4 knows only the second.
+            self.queue_message(id, Body::Failure);
             self.queue_message(id, Body::Cancellation);
+            self.offer_queued_files();
         }
     }
 
@@ -286,16 +321,18 @@ impl Chat {
             Body::Confirmation if self.unconfirmed_texts.remove(&id) => {
                 self.events.push_back(ChatEvent::Completed { id })
             }
-            Body::Confirmation if self.find_file(id, false, Phase::Ended).is_some() => self.complete_file(id),
+            Body::Confirmation if self.is_awaiting_outcome(id) => self.complete_file(id),
             Body::Cancellation if self.unconfirmed_texts.remove(&id) => {
                 self.events.push_back(ChatEvent::Failed { id, failure: ChatFailure::PeerCancelled })
             }
-            Body::Cancellation => self.fail_file(id, ChatFailure::PeerCancelled),
+            Body::Cancellation => self.handle_cancellation(id),
+            Body::Failure => self.fail_file(id, ChatFailure::PeerFailed),
             Body::Air(message) => self.air_message = Some(message),
             Body::Vp8Request if self.accepts_vp8 => self.queue_reply(id, Body::Vp8Permission),
             Body::Vp8Permission => self.is_vp8_permitted = Some(true),
             _ => {}
         }
+        self.offer_queued_files();
     }
 
     /// Fails everything that is pending. Call it at the end of each call, so that nothing reaches the next caller.
@@ -305,6 +342,7 @@ impl Chat {
         (self.air_message, self.is_vp8_permitted) = (None, None);
         let ids =
             std::mem::take(&mut self.unconfirmed_texts).into_iter().chain(std::mem::take(&mut self.files).into_keys());
+        let ids = ids.chain(self.queued_files.drain(..).map(|(id, ..)| id));
         self.events.extend(ids.map(|id| ChatEvent::Failed { id, failure: ChatFailure::CallEnded }));
     }
 
@@ -328,12 +366,34 @@ impl Chat {
         ItemId(self.next_id)
     }
 
-    fn check_offer(&self, is_incoming: bool, length: u64) -> Result<(), ChatError> {
-        if length > MAX_FILE_LENGTH {
-            return Err(ChatError::FileTooLarge);
+    fn has_room_for_file(&self, is_incoming: bool) -> bool {
+        self.files.keys().filter(|id| id.is_incoming() == is_incoming).count() < MAX_FILE_COUNT
+    }
+
+    /// Call it after the cancellation of an earlier file is queued, so that the other party has room too.
+    fn offer_queued_files(&mut self) {
+        while self.has_room_for_file(false)
+            && let Some((id, name, length)) = self.queued_files.pop_front()
+        {
+            self.files.insert(id, File { length, ..File::default() });
+            self.queue_message(id, Body::Offer { name, length });
         }
-        let file_count = self.files.keys().filter(|id| id.is_incoming() == is_incoming).count();
-        if file_count < MAX_FILE_COUNT { Ok(()) } else { Err(ChatError::TooManyPending) }
+    }
+
+    fn is_awaiting_outcome(&self, id: ItemId) -> bool {
+        !id.is_incoming()
+            && self.files.get(&id).is_some_and(|file| matches!(file.phase, Phase::Ended | Phase::Cancelling))
+    }
+
+    fn handle_cancellation(&mut self, id: ItemId) {
+        let phase = self.files.get(&id).map(|file| file.phase);
+        let failure =
+            if phase == Some(Phase::Cancelling) { ChatFailure::Cancelled } else { ChatFailure::PeerCancelled };
+        self.fail_file(id, failure);
+        // The sender awaits an answer. In an earlier phase, the digest that follows is rejected with one.
+        if id.is_incoming() && phase == Some(Phase::Ended) {
+            self.queue_reply(id, Body::Cancellation);
+        }
     }
 
     fn find_file(&mut self, id: ItemId, is_incoming: bool, phase: Phase) -> Option<&mut File> {
@@ -343,7 +403,7 @@ impl Chat {
     fn handle_offer(&mut self, id: ItemId, name: &str, length: u64) {
         // A peer that has restarted within the call uses its identifiers again.
         self.fail_file(id, ChatFailure::PeerCancelled);
-        if self.check_offer(true, length).is_err() {
+        if length > MAX_FILE_LENGTH || !self.has_room_for_file(true) {
             return self.queue_reply(id, Body::Cancellation);
         }
         self.files.insert(id, File { length, ..File::default() });

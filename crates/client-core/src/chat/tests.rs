@@ -134,6 +134,56 @@ fn limits_apply_to_both_directions() {
 }
 
 #[test]
+fn files_beyond_the_limit_are_offered_as_earlier_ones_end() {
+    let (mut sender, mut receiver) = (Chat::default(), Chat::default());
+    let ids = Vec::from_iter((0..MAX_FILE_COUNT + 4).map(|index| sender.offer_file(&index.to_string(), 1).unwrap()));
+    assert_eq!(deliver_frames(&mut sender, &mut receiver).len(), MAX_FILE_COUNT);
+    sender.cancel_file(ids[MAX_FILE_COUNT]);
+    sender.cancel_file(ids[0]);
+    receiver.cancel_file(ItemId(ids[1].0 + 1));
+    assert_eq!(deliver_frames(&mut receiver, &mut sender).len(), 3);
+    let offered_names = deliver_frames(&mut sender, &mut receiver).into_iter().filter_map(|event| match event {
+        ChatEvent::FileOffered { name, .. } => Some(name),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(offered_names), ["17", "18"]);
+    sender.end_call();
+    let last_event = std::iter::from_fn(|| sender.poll_event()).last();
+    assert_eq!(last_event, Some(ChatEvent::Failed { id: ids[MAX_FILE_COUNT + 3], failure: ChatFailure::CallEnded }));
+}
+
+#[test]
+fn late_cancellation_reports_what_the_receiver_has() {
+    for (is_overtaking, is_confirmed) in [(true, false), (false, false), (false, true)] {
+        let (mut sender, mut receiver, sent_id, received_id) = start_file(3);
+        sender.write_file(sent_id, "abc".into());
+        let mut in_flight = Chat { outbox: std::mem::take(&mut sender.outbox), ..Chat::default() };
+        sender.cancel_file(sent_id);
+        if is_overtaking {
+            deliver_frames(&mut sender, &mut receiver);
+        }
+        deliver_frames(&mut in_flight, &mut receiver);
+        if is_confirmed {
+            receiver.confirm_file(received_id);
+        }
+        deliver_frames(&mut sender, &mut receiver);
+        let mut events = deliver_frames(&mut receiver, &mut sender);
+        events.retain(|event| !matches!(event, ChatEvent::Progress { .. }));
+        let failure = ChatEvent::Failed { id: sent_id, failure: ChatFailure::Cancelled };
+        assert_eq!(events, [if is_confirmed { ChatEvent::Completed { id: sent_id } } else { failure }]);
+        assert!(receiver.files.is_empty() && sender.peek_frame().is_none());
+    }
+}
+
+#[test]
+fn aborted_file_is_not_reported_as_declined() {
+    let (mut sender, mut receiver, sent_id, received_id) = start_file(3);
+    receiver.abort_file(received_id);
+    let failure = ChatEvent::Failed { id: sent_id, failure: ChatFailure::PeerFailed };
+    assert_eq!(deliver_frames(&mut receiver, &mut sender), [failure]);
+}
+
+#[test]
 fn file_name_is_one_visible_component() {
     for (name, expected) in [
         ("../../.ssh/config", "_.._.ssh_config"),
