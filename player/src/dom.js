@@ -30,7 +30,7 @@ export function setText(id, text) {
  * @param {boolean} isShown
  */
 export function setShown(id, isShown) {
-  getElement(id, HTMLElement).hidden = !isShown;
+  getElement(id, HTMLElement).toggleAttribute("hidden", !isShown);
 }
 
 /**

@@ -146,13 +146,22 @@ export class CallPage extends PlayerPage {
     return this.page.getByRole("button", { name, exact: true }).click();
   }
 
+  /** @param {string} text */
+  async sendMessage(text) {
+    await this.page.fill("#chat-text", text);
+    await this.page.press("#chat-text", "Enter");
+  }
+
   /**
-   * Moves the pointer to the center of the button `name`, and returns a function that clicks whatever is there by then.
+   * Returns a function that clicks whatever is by then at the present center of the button `name`.
    * @param {string} name
    */
   async aimAtButton(name) {
-    await this.page.getByRole("button", { name, exact: true }).hover();
+    const button = this.page.getByRole("button", { name, exact: true });
+    await button.click({ trial: true });
+    const { x = 0, y = 0, width = 0, height = 0 } = (await button.boundingBox()) ?? {};
     return async (clickCount = 1) => {
+      await this.page.mouse.move(x + width / 2, y + height / 2);
       await this.page.mouse.down({ clickCount });
       await this.page.mouse.up({ clickCount });
     };

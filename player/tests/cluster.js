@@ -107,6 +107,8 @@ export class Cluster {
   workerSuffix = "";
   /** @type {Record<string, number>} The sites serve these values for the numeric constants of their scripts. */
   scriptConstants = {};
+  /** @type {string[]} The paths for which the sites answer 404. */
+  missingPaths = [];
   /** Whether each relay has a gateway process, or serves browsers itself. */
   hasGateways = true;
   /** @type {string[]} The zone of each relay. */
@@ -278,6 +280,9 @@ export class Cluster {
     const server = createServer(async (request, response) => {
       this.siteRequests.push(`${request.url} ${request.rawHeaders}`);
       const name = request.url?.split("?")[0]?.slice(1) || "index.html";
+      if (this.missingPaths.includes(`/${name}`)) {
+        return void response.writeHead(404).end();
+      }
       try {
         const body = await readFile(
           join(["manifest", "settings.json"].includes(name) ? this.directory : siteDirectory, name),

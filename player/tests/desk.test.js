@@ -64,8 +64,13 @@ test("a second caller waits on the line, and missed, declined and revoked calls 
   const outcomes = await desk.page.locator("#call-list > li > div").allInnerTexts();
   assert.deepEqual(
     outcomes.map((text) => text.replace(/( \d.*| ·.*)/, "").replace("\n", ": ")),
-    ["Renamed: Missed", "Ben: Declined", "Ada: Talked for", "Ben: Missed while you were in a call"],
+    ["Renamed: Missed", "Ben: Declined", "Ada: Talked for"],
   );
+
+  const cleo = await openPage(context, await desk.createLink("Cleo"));
+  await ben.connectCall(desk, "Renamed", "Call again");
+  await cleo.pressButton("Call");
+  await desk.waitForText("#call-list > :first-child", "Cleo\nMissed while you were in a call");
 });
 
 test("the desk stores only ciphertext, and lost or imported state accepts nobody until it is confirmed", async (context) => {

@@ -69,15 +69,20 @@ impl Desk {
         self.encrypted_credential.clone()
     }
 
-    /// Returns the lists to store, sealed under a key of the credential. `confirmed` also serves as a backup.
+    /// Returns the lists to store, sealed under a key of the credential.
     #[wasm_bindgen(js_name = encodeLists)]
     pub fn encode_lists(&self) -> Result<JsValue, JsValue> {
-        let key = ListKey::for_identity(&self.signer.identity);
-        let [confirmed, unconfirmed, revoked] = [&self.confirmed, &self.unconfirmed, &self.revoked].map(|list| {
-            let record = TextRecord::new(Kind::InviteList, Protection::None, codec::encode(list));
-            record.encrypt_body(Secret::Key(&key), &mut Entropy::from_system()).encode().to_string()
-        });
+        let [confirmed, unconfirmed, revoked] =
+            [&self.confirmed, &self.unconfirmed, &self.revoked].map(|list| self.seal_list(list));
         Ok(serde_wasm_bindgen::to_value(&StoredLists { confirmed, unconfirmed, revoked })?)
+    }
+
+    /// Returns all invites that are not revoked as one sealed list, for `importList`.
+    #[wasm_bindgen(js_name = encodeBackup)]
+    pub fn encode_backup(&self) -> Result<String, String> {
+        let list = InviteList::from_iter(self.confirmed.clone().into_iter().chain(self.unconfirmed.clone()));
+        // An empty file could replace a good backup.
+        if list.is_empty() { Err("empty-backup".to_owned()) } else { Ok(self.seal_list(&list)) }
     }
 
     /// Replaces the lists by a result of `encodeLists`.
@@ -197,6 +202,12 @@ impl Desk {
         }
         let (confirmed, unconfirmed, revoked) = Default::default();
         Ok(Self { signer, encrypted_credential, trust, confirmed, unconfirmed, revoked })
+    }
+
+    fn seal_list(&self, list: &InviteList) -> String {
+        let key = ListKey::for_identity(&self.signer.identity);
+        let record = TextRecord::new(Kind::InviteList, Protection::None, codec::encode(list));
+        record.encrypt_body(Secret::Key(&key), &mut Entropy::from_system()).encode().to_string()
     }
 
     /// Anyone can write a list that is not sealed, so only an import accepts one.

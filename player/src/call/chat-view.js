@@ -4,12 +4,17 @@
 /** @import { PartyWorker } from "./panel.js" */
 
 import { createElement, getElement, setShown, setText } from "../dom.js";
+import { guardButton } from "./click-guard.js";
+import { runUnlessLeaving } from "./leaving.js";
 
 /** Beyond this, the oldest texts go, so that a flood cannot exhaust the page. */
 const MAX_TEXT_COUNT = 2000;
 const FAILURE_TEXTS = {
   cancelled: "Cancelled",
   "peer-cancelled": "Declined or cancelled by the other side",
+  "peer-failed": "Failed: the other side’s device could not read or store it",
+  unreadable: "Failed: the file has changed or cannot be read. Choose it again",
+  "no-room": "Failed: this browser has no room for it. Save and remove earlier files, and ask for it again",
   damaged: "Failed: it arrived damaged, and was discarded",
   "call-ended": "Failed: the call ended before it was confirmed",
 };
@@ -23,6 +28,14 @@ function formatLength(length) {
 }
 
 /**
+ * @param {string} name
+ * @param {number} length
+ */
+function createFileTitle(name, length) {
+  return createElement("p", {}, createElement("bdi", {}, name), ` (${formatLength(length)})`);
+}
+
+/**
  * @typedef {object} PendingItem
  * @property {HTMLElement} status
  * @property {{ name: string, progress: HTMLProgressElement, buttons: HTMLElement }} [file]
@@ -31,6 +44,8 @@ function formatLength(length) {
 export class ChatView {
   /** @type {Map<number, PendingItem>} */
   #items = new Map();
+  /** It counts the calls of `takeMessages`, so that nothing that was begun for one party reaches the next. */
+  #conversationIndex = 0;
   #list = getElement("messages", HTMLOListElement);
   #text = getElement("chat-text", HTMLTextAreaElement);
   #worker;
@@ -49,12 +64,26 @@ export class ChatView {
         form.requestSubmit();
       }
     };
-    addEventListener("beforeunload", (event) => document.querySelector("a.unsaved") && event.preventDefault());
-    getElement("attach", HTMLElement).onclick = () => attachment.click();
-    attachment.onchange = () => {
-      [...(attachment.files ?? [])].forEach((file) => this.#offerFile(file));
-      attachment.value = "";
+    addEventListener("beforeunload", (event) => this.hasReceivedFile && event.preventDefault());
+    /** @type {number | undefined} */
+    let pickerConversationIndex;
+    getElement("attach", HTMLElement).onclick = () => {
+      pickerConversationIndex = this.#conversationIndex;
+      attachment.click();
     };
+    attachment.onchange = () => {
+      if ((pickerConversationIndex ?? this.#conversationIndex) === this.#conversationIndex) {
+        [...(attachment.files ?? [])].forEach((file) => this.#offerFile(file));
+      } else {
+        setText("chat-notice", "No file was sent, since the call that you chose them for has ended.");
+      }
+      [attachment.value, pickerConversationIndex] = ["", undefined];
+    };
+  }
+
+  /** Whether the page holds a received file. A page cannot learn whether a download has succeeded. */
+  get hasReceivedFile() {
+    return document.querySelector("a.unsaved") !== null;
   }
 
   /** @param {boolean} isConnected After a call, its messages stay. */
@@ -63,8 +92,15 @@ export class ChatView {
     setShown("chat-form", isConnected);
   }
 
-  /** Removes the messages and the draft, and returns the messages. */
+  /** Fails every item whose party was replaced before it could report the outcome. */
+  failPendingItems() {
+    [...this.#items.keys()].forEach((id) => this.handleEvent({ type: "failed", id, failure: "call-ended" }));
+  }
+
+  /** Ends the conversation: removes the messages and the draft, and returns the messages. */
   takeMessages() {
+    this.failPendingItems();
+    this.#conversationIndex += 1;
     const messages = [...this.#list.children];
     this.#list.replaceChildren();
     this.#text.value = "";
@@ -73,38 +109,72 @@ export class ChatView {
     return messages;
   }
 
+  /** Ends the conversation, and frees its received files. */
+  discardMessages() {
+    this.takeMessages().forEach((message) => URL.revokeObjectURL(message.querySelector("a")?.href ?? ""));
+  }
+
   /** @param {ChatEvent} event */
   handleEvent(event) {
-    const { status, file } = this.#items.get(event.id) ?? {};
+    const { id } = event;
+    const { status, file } = this.#items.get(id) ?? {};
     if (event.type === "text") {
-      this.#appendItem(event.id, "text", createElement("p", { dir: "auto" }, event.text));
+      this.#appendItem(id % 2 === 1, "text", createElement("p", { dir: "auto" }, event.text));
+      this.#confirmItem("confirmText", id);
     } else if (event.type === "fileOffer") {
-      this.#appendFile(event.id, event.name, event.length);
+      this.#appendFile(id, event.name, event.length);
+    } else if (event.type === "fileVerified") {
+      this.#confirmItem("confirmFile", id);
     } else if (event.type === "progress" && file) {
       Object.assign(file.progress, { hidden: false, value: event.length });
       if (event.length === 0) {
-        status?.replaceChildren(event.id % 2 ? "Receiving" : "Sending");
-        this.#replaceButtons(file.buttons, this.#createCancelButton(event.id, "Cancel"));
+        status?.replaceChildren(id % 2 ? "Receiving" : "Sending");
+        this.#replaceButtons(file.buttons, this.#createCancelButton(id, "Cancel"));
       }
-    } else if (event.type === "completed" || event.type === "failed") {
-      this.#items.delete(event.id);
-      const blob = event.type === "completed" ? event.file : undefined;
-      const success = blob ? "Received and verified. It is gone with this page unless you save it." : "Delivered";
-      status?.replaceChildren(event.type === "failed" ? FAILURE_TEXTS[event.failure] : success);
-      status?.classList.toggle("failure", event.type === "failed");
-      if (file) {
-        file.progress.remove();
-        const link =
-          blob &&
-          createElement(
-            "a",
-            { className: "button unsaved", href: URL.createObjectURL(blob), download: file.name },
-            "Save",
-          );
-        link?.addEventListener("click", () => link.classList.remove("unsaved"));
-        this.#replaceButtons(file.buttons, link);
+    } else if ((event.type === "completed" || event.type === "failed") && status) {
+      this.#items.delete(id);
+      status.replaceChildren(event.type === "failed" ? FAILURE_TEXTS[event.failure] : "Delivered");
+      status.classList.toggle("failure", event.type === "failed");
+      file?.progress.remove();
+      if (file && event.type === "completed" && event.file) {
+        this.#showReceivedFile(event.file, file.name, status, file.buttons);
+      } else if (file) {
+        this.#replaceButtons(file.buttons);
       }
     }
+  }
+
+  /**
+   * Makes the sender's page say "Delivered".
+   * @param {"confirmText" | "confirmFile"} method
+   * @param {number} id
+   */
+  #confirmItem(method, id) {
+    const conversationIndex = this.#conversationIndex;
+    runUnlessLeaving(() => conversationIndex === this.#conversationIndex && this.#worker.callMethod(method, id));
+  }
+
+  /**
+   * @param {Blob} blob
+   * @param {string} name
+   * @param {HTMLElement} status
+   * @param {HTMLElement} buttons
+   */
+  #showReceivedFile(blob, name, status, buttons) {
+    const href = URL.createObjectURL(blob);
+    const link = createElement("a", { className: "button unsaved", href, download: name }, "Save");
+    const removeButton = guardButton(createElement("button", { hidden: true }, "Remove"), () => {
+      URL.revokeObjectURL(href);
+      status.replaceChildren("Received, and removed from this page");
+      this.#replaceButtons(buttons);
+    });
+    removeButton.dataset.meaning = href;
+    link.onclick = () => {
+      removeButton.hidden = false;
+      status.replaceChildren("Received and verified. Once it is in your downloads, remove it here.");
+    };
+    status.replaceChildren("Received and verified. It is gone with this page unless you save it.");
+    this.#replaceButtons(buttons, link, removeButton);
   }
 
   /** @param {string} text */
@@ -112,32 +182,34 @@ export class ChatView {
     if (!text.trim()) {
       return;
     }
+    const conversationIndex = this.#conversationIndex;
     this.#text.value = "";
-    const id = await this.#reportRefusal("The message", this.#worker.callMethod("sendText", text));
-    if (id === undefined) {
-      this.#text.value ||= text;
+    setText("chat-notice", "");
+    const id = await this.#worker.callMethod("sendText", text).catch(String);
+    if (conversationIndex !== this.#conversationIndex) {
       return;
+    }
+    if (typeof id !== "number") {
+      this.#text.value = text + this.#text.value;
+      return setText("chat-notice", `The message was not sent: ${id}.`);
     }
     const status = createElement("small", {}, "Sending");
     this.#items.set(id, { status });
-    this.#appendItem(id, "text", createElement("p", { dir: "auto" }, text), status);
+    this.#appendItem(false, "text", createElement("p", { dir: "auto" }, text), status);
   }
 
   /** @param {File} file */
   async #offerFile(file) {
-    const id = await this.#reportRefusal(`“${file.name}”`, this.#worker.callMethod("offerFile", file));
-    if (id !== undefined) {
-      this.#appendFile(id, file.name, file.size);
+    const conversationIndex = this.#conversationIndex;
+    const id = await this.#worker.callMethod("offerFile", file).catch(String);
+    if (conversationIndex !== this.#conversationIndex) {
+      return;
     }
-  }
-
-  /**
-   * @param {string} subject
-   * @param {Promise<number | undefined>} result
-   */
-  #reportRefusal(subject, result) {
-    setText("chat-notice", "");
-    return result.catch((reason) => void setText("chat-notice", `${subject} was not sent: ${reason}.`));
+    if (typeof id === "number") {
+      return this.#appendFile(id, file.name, file.size);
+    }
+    const status = createElement("small", { className: "failure" }, `Not sent: ${id}`);
+    this.#appendItem(false, "file", createFileTitle(file.name, file.size), status);
   }
 
   /**
@@ -156,9 +228,8 @@ export class ChatView {
     const choices =
       id % 2 ? [acceptButton, this.#createCancelButton(id, "Decline")] : [this.#createCancelButton(id, "Cancel")];
     const buttons = createElement("div", { className: "buttons" }, ...choices);
-    const title = createElement("p", {}, createElement("bdi", {}, name), ` (${formatLength(length)})`);
     this.#items.set(id, { status, file: { name, progress, buttons } });
-    this.#appendItem(id, "file", title, progress, status, buttons);
+    this.#appendItem(id % 2 === 1, "file", createFileTitle(name, length), progress, status, buttons);
   }
 
   /**
@@ -166,34 +237,46 @@ export class ChatView {
    * @param {string} label
    */
   #createCancelButton(id, label) {
-    return createElement("button", { onclick: () => this.#worker.callMethod("cancelFile", id) }, label);
+    const button = createElement("button", {}, label);
+    button.dataset.meaning = `${label} ${id}`;
+    return guardButton(button, () => {
+      // The other party may have the whole file already, so its answer decides.
+      const { status, file } = this.#items.get(id) ?? {};
+      status?.replaceChildren("Cancelling");
+      if (file) {
+        this.#replaceButtons(file.buttons);
+      }
+      this.#worker.callMethod("cancelFile", id);
+    });
   }
 
   /**
    * Keeps the keyboard's focus in the list.
-   * @param {HTMLElement} buttons
-   * @param {HTMLElement | undefined} button
+   * @param {HTMLElement} container
+   * @param {HTMLElement[]} buttons
    */
-  #replaceButtons(buttons, button) {
-    if (buttons.contains(document.activeElement)) {
-      this.#list.focus();
+  #replaceButtons(container, ...buttons) {
+    if (container.contains(document.activeElement)) {
+      this.#list.focus({ preventScroll: true });
     }
-    buttons.replaceChildren(...(button ? [button] : []));
+    container.replaceChildren(...buttons);
   }
 
   /**
-   * @param {number} id
+   * @param {boolean} isIncoming
    * @param {"text" | "file"} kind
    * @param {HTMLElement[]} children
    */
-  #appendItem(id, kind, ...children) {
-    const author = createElement("span", { className: "offscreen" }, id % 2 ? "The other side: " : "You: ");
+  #appendItem(isIncoming, kind, ...children) {
+    const author = createElement("span", { className: "offscreen" }, isIncoming ? "The other side: " : "You: ");
     this.#list.append(
-      createElement("li", { className: `${kind} ${id % 2 ? "incoming" : "outgoing"}` }, author, ...children),
+      createElement("li", { className: `${kind} ${isIncoming ? "incoming" : "outgoing"}` }, author, ...children),
     );
-    if (this.#list.childElementCount > MAX_TEXT_COUNT) {
+    if (isIncoming && this.#list.childElementCount > MAX_TEXT_COUNT) {
       this.#list.querySelector(".text, .file:has(.failure)")?.remove();
     }
-    requestAnimationFrame(() => (this.#list.scrollTop = this.#list.scrollHeight));
+    setShown("chat", true);
+    // In a later task, the click guard would take it for the user's scrolling.
+    this.#list.scrollTop = this.#list.scrollHeight;
   }
 }

@@ -101,6 +101,15 @@ export class DeviceControls {
     return [this.microphone.problem, this.video.problem, this.#audioProblem].filter(Boolean).join(" ");
   }
 
+  /** Whether the audio has been started, and does not run. */
+  get isAudioStopped() {
+    return this.audio?.isStopped ?? false;
+  }
+
+  get hasOpenDevice() {
+    return this.microphone.track !== undefined || this.video.track !== undefined;
+  }
+
   /** Must first be called from a user's action, without which a browser plays no sound. It can follow a failure. */
   startAudio() {
     this.#audioStart ??= this.#createAudio();
@@ -187,6 +196,7 @@ export class DeviceControls {
     const audio = (this.audio = new AudioGraph());
     // The context stops with this event when its speaker is disconnected.
     audio.context.addEventListener("error", () => this.#useDefaultSpeaker());
+    audio.context.addEventListener("statechange", () => this.#onChange());
     try {
       const { capturePort, playoutPort } = await audio.startWorklets();
       await this.#worker.callMethod("setAudioPorts", capturePort, playoutPort);

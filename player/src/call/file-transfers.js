@@ -4,16 +4,34 @@
 /** @import { Bytes } from "../messages.js" */
 /** @import { PartyEvent } from "./messages.js" */
 
+import { postEvents } from "../rpc.js";
+
 /** Received bytes become a blob in parts of this size, which the browser may keep outside the worker's memory. */
 const PART_LENGTH = 4 << 20;
 /** No browser shows a blob of this type, so a received file can only be saved. */
 const FILE_TYPE = "application/octet-stream";
+
+/**
+ * A browser reports that it had no room for a blob only when that is read.
+ * @param {Blob} blob
+ */
+function checkReadable(blob) {
+  return blob
+    .slice(-1)
+    .arrayBuffer()
+    .then(
+      () => true,
+      () => false,
+    );
+}
 
 export class FileTransfers {
   /** @type {Map<number, File>} */
   #outgoing = new Map();
   /** @type {Map<number, { parts: Blob[], chunks: Bytes[], chunkLength: number }>} */
   #incoming = new Map();
+  /** @type {Map<number, "unreadable" | "no-room">} Why this party has aborted a file. */
+  #failures = new Map();
   #isReading = false;
   #party;
   #scheduleTurn;
@@ -49,15 +67,22 @@ export class FileTransfers {
       file.chunks.push(event.data);
       file.chunkLength += event.data.length;
       if (file.chunkLength >= PART_LENGTH) {
-        file.parts.push(new Blob(file.chunks.splice(0)));
+        const part = new Blob(file.chunks.splice(0));
+        file.parts.push(part);
         file.chunkLength = 0;
+        this.#checkRoom(event.id, part);
       }
     } else if (event.type === "fileVerified" && file) {
-      this.#confirmFile(event.id, new Blob([...file.parts, ...file.chunks]));
+      file.parts = [new Blob([...file.parts, ...file.chunks.splice(0)])];
+      // The page confirms the file, since only it can keep it.
+      this.#checkRoom(event.id, new Blob(file.parts)).then((hasRoom) => hasRoom && postEvents([event]));
     } else if (event.type === "completed" || event.type === "failed") {
       if (event.type === "completed" && file) {
-        event.file = new Blob([...file.parts, ...file.chunks], { type: FILE_TYPE });
+        event.file = new Blob(file.parts, { type: FILE_TYPE });
+      } else if (event.type === "failed") {
+        event.failure = this.#failures.get(event.id) ?? event.failure;
       }
+      this.#failures.delete(event.id);
       this.#incoming.delete(event.id);
       this.#outgoing.delete(event.id);
     }
@@ -84,28 +109,40 @@ export class FileTransfers {
     }
     if (bytes?.byteLength === end - start) {
       this.#party.writeFile(id, new Uint8Array(bytes));
+      this.#scheduleTurn();
     } else {
-      this.#party.cancelFile(id);
+      this.#abortFile(id, "unreadable");
     }
-    this.#scheduleTurn();
+  }
+
+  /** Makes the reads that are under way leave the party alone, which is about to be freed. */
+  close() {
+    this.#incoming.clear();
+    this.#outgoing.clear();
   }
 
   /**
-   * A browser reports that it had no room for a blob only when that is read.
+   * Returns whether the file `id` is still being received, and aborts it if the browser could not store its `blob`.
    * @param {number} id
    * @param {Blob} blob
    */
-  async #confirmFile(id, blob) {
-    const isReadable = await blob
-      .slice(-1)
-      .arrayBuffer()
-      .then(
-        () => true,
-        () => false,
-      );
-    if (this.#incoming.has(id)) {
-      this.#party[isReadable ? "confirmFile" : "cancelFile"](id);
-      this.#scheduleTurn();
+  async #checkRoom(id, blob) {
+    const file = this.#incoming.get(id);
+    const isReadable = await checkReadable(blob);
+    const isCurrent = this.#incoming.get(id) === file;
+    if (isCurrent && !isReadable) {
+      this.#abortFile(id, "no-room");
     }
+    return isCurrent && isReadable;
+  }
+
+  /**
+   * @param {number} id
+   * @param {"unreadable" | "no-room"} failure
+   */
+  #abortFile(id, failure) {
+    this.#failures.set(id, failure);
+    this.#party.abortFile(id);
+    this.#scheduleTurn();
   }
 }

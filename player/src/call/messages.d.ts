@@ -13,7 +13,10 @@ export type ChatEvent =
   | { type: "progress"; id: number; length: number }
   /** The worker adds `file` to a received one. */
   | { type: "completed"; id: number; file?: Blob }
-  | { type: "failed"; id: number; failure: "cancelled" | "peer-cancelled" | "damaged" | "call-ended" };
+  | { type: "failed"; id: number; failure: ChatFailure };
+
+/** The worker replaces "cancelled" by "unreadable" or "no-room" where it has aborted a file. */
+type ChatFailure = "cancelled" | "peer-cancelled" | "peer-failed" | "damaged" | "call-ended" | "unreadable" | "no-room";
 
 /** The state of the jitter buffer. `positionMs` is the timestamp that it plays. */
 export type PlayoutEvent = {
@@ -31,6 +34,8 @@ export type PartyEvent =
   | PlayoutEvent
   /** The worker adds `callIndex`, which counts a reporter's calls. */
   | { type: "incoming"; invite: string; callIndex: number }
+  /** From a source's worker. The events after it belong to the page's attempt `dialIndex`. */
+  | { type: "dial"; dialIndex: number }
   | { type: "busyCaller"; invite: string }
   /** From a studio to its guest, who answers with the timestamp from which its media may be broadcast. */
   | { type: "airState"; request: number; isOnAir: boolean }

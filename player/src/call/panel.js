@@ -100,7 +100,7 @@ export class CallPanel {
   /** Closes the devices, and forgets the other party's media. */
   endCall() {
     this.devices.audio?.playTone(this.isConnected ? "ended" : undefined);
-    this.#setDisconnected();
+    this.forgetPeer();
     this.devices.setInCall(false);
   }
 
@@ -140,11 +140,12 @@ export class CallPanel {
       setText("safety-code", safetyCode);
       setShown("safety", true);
     } else if (name === "ringing" && !isEnded) {
-      this.#setDisconnected();
+      this.forgetPeer();
     }
   }
 
-  #setDisconnected() {
+  /** Forgets the other party's media and safety code, and leaves the devices open. */
+  forgetPeer() {
     this.connectionTime = NaN;
     this.#playback.discardMedia();
     this.chat.setConnected(false);
@@ -161,9 +162,8 @@ export class CallPanel {
       statistics.relay && `Through the relay ${statistics.relay}, over ${CARRIER_TEXTS[statistics.carrier]}.`,
     );
     const mediaProblem = this.#playback.describeProblem(document.body.dataset.state === "connected");
-    const isSuspended = this.isConnected && this.devices.audio?.context.state !== "running";
-    const audioProblem =
-      isSuspended && "The sound has stopped in both directions. Connect a speaker, and click on this page.";
+    const consequence = this.isConnected ? "The sound has stopped in both directions" : "This page cannot ring or play";
+    const audioProblem = this.devices.isAudioStopped && `${consequence}. Connect a speaker, and click on this page.`;
     setText("notice", [this.devices.problem, audioProblem, mediaProblem].filter(Boolean).join(" "));
   }
 }

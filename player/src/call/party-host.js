@@ -76,6 +76,8 @@ export class PartyHost {
     sendText: (/** @type {string} */ text) => this.#runInCall((party) => party.sendText(text)),
     offerFile: (/** @type {File} */ file) => this.#runInCall(() => this.#files?.offerFile(file)),
     acceptFile: (/** @type {number} */ id) => this.runCommand((party) => party.acceptFile(id)),
+    confirmText: (/** @type {number} */ id) => this.runCommand((party) => party.confirmText(id)),
+    confirmFile: (/** @type {number} */ id) => this.runCommand((party) => party.confirmFile(id)),
     cancelFile: (/** @type {number} */ id) => this.runCommand((party) => party.cancelFile(id)),
   };
 
@@ -88,6 +90,8 @@ export class PartyHost {
 
   /** @param {CallParty} party It replaces one whose call has ended. */
   setParty(party) {
+    this.#stopMedia();
+    this.#files?.close();
     this.#party = party;
     VideoDecoder.isConfigSupported({ codec: "vp8" }).then(({ supported }) => supported && this.#party?.acceptVp8());
     this.#files = new FileTransfers(party, () => this.#driver.scheduleTurn(0));

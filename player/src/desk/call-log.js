@@ -9,9 +9,11 @@ const WAITING_TIMEOUT_MS = 8000;
 export class CallLog {
   /** The missed calls since the reporter last looked at the page. */
   unseenCount = 0;
+  /** Is called when `unseenCount` may have changed. */
+  onChange = () => {};
   /**
-   * The names of the sources that have found the current call in their way, and when each last did.
-   * @type {Map<string, number>}
+   * The sources that have found the line busy, and may still be waiting. By invite.
+   * @type {Map<string, { name: string, timer: ReturnType<typeof setTimeout> }>}
    */
   #busyCallers = new Map();
   #list = getElement("call-list", HTMLElement);
@@ -28,33 +30,44 @@ export class CallLog {
     const entry = createElement("li", {}, createElement("div", {}, createElement("bdi", {}, name), status));
     if (messages.length > 0) {
       const list = createElement("ol", { className: "messages" }, ...messages);
-      entry.append(createElement("details", {}, createElement("summary", {}, "Messages and files"), list));
+      const marker = createElement("strong", { className: "unsaved-marker" }, " · Files to save");
+      entry.append(createElement("details", {}, createElement("summary", {}, "Messages and files", marker), list));
     }
     this.#list.prepend(entry);
     this.unseenCount += Number(isMissed && !document.hasFocus());
+    this.onChange();
     if (this.#list.childElementCount > MAX_ENTRY_COUNT) {
       // Repeated dialing must not displace a file that is not saved yet.
       [...this.#list.querySelectorAll(":scope > li:not(:has(details))")].at(-1)?.remove();
     }
   }
 
-  /** @param {string} name */
-  recordBusyCaller(name) {
-    if (!this.#busyCallers.has(name)) {
+  /**
+   * Lists a caller as waiting, and as missed once they stop dialing. Returns whether they were not listed before.
+   * @param {string} invite
+   * @param {string} name
+   */
+  recordBusyCaller(invite, name) {
+    const previous = this.#busyCallers.get(invite);
+    clearTimeout(previous?.timer);
+    const timer = setTimeout(() => {
+      this.removeBusyCaller(invite);
       this.addEntry(name, "Missed while you were in a call", true);
-    }
-    this.#busyCallers.set(name, performance.now());
+    }, WAITING_TIMEOUT_MS);
+    this.#busyCallers.set(invite, { name, timer });
     this.#showBusyCallers();
-    setTimeout(() => this.#showBusyCallers(), WAITING_TIMEOUT_MS + 100);
+    return !previous;
   }
 
-  clearBusyCallers() {
-    this.#busyCallers.clear();
+  /** @param {string} invite */
+  removeBusyCaller(invite) {
+    clearTimeout(this.#busyCallers.get(invite)?.timer);
+    this.#busyCallers.delete(invite);
     this.#showBusyCallers();
   }
 
   #showBusyCallers() {
-    const callers = [...this.#busyCallers].filter(([, time]) => performance.now() < time + WAITING_TIMEOUT_MS);
-    setText("second-caller", callers.length > 0 ? `Also calling: ${callers.map(([name]) => name).join(", ")}` : "");
+    const names = [...this.#busyCallers.values()].map(({ name }) => name);
+    setText("second-caller", names.length > 0 ? `Also calling: ${names.join(", ")}` : "");
   }
 }

@@ -12,9 +12,10 @@ import { STATE_TEXTS } from "./states.js";
 const FINAL_STATES = ["access-expired", "credential-revoked", "foreign", "failed"];
 
 export class Line {
-  /** @type {{ name: string, index: number, isAccepted: boolean, isDeclined: boolean } | undefined} */
+  /** @type {{ invite: string, name: string, index: number, isAccepted: boolean, isDeclined: boolean } | undefined} */
   #call;
-  #stateName = "connecting";
+  /** It is empty until the desk is open, and the page then shows the state of its gate. */
+  #stateName = "";
   /** @type {Notification | undefined} */
   #notification;
   #log = new CallLog();
@@ -40,6 +41,7 @@ export class Line {
       }
       worker.callMethod("hangUp");
     };
+    this.#log.onChange = () => this.#updateTitle();
     addExposureListener(() => this.#showState());
     addEventListener("focus", () => {
       this.#log.unseenCount = 0;
@@ -52,15 +54,19 @@ export class Line {
     for (const event of events) {
       this.panel.handleEvent(event);
       if (event.type === "incoming") {
+        this.#log.removeBusyCaller(event.invite);
         this.#call = {
+          invite: event.invite,
           name: this.#getInviteName(event.invite),
           index: event.callIndex,
           isAccepted: false,
           isDeclined: false,
         };
       } else if (event.type === "busyCaller") {
-        this.#log.recordBusyCaller(this.#getInviteName(event.invite));
-        this.#updateTitle();
+        const isNew = this.#log.recordBusyCaller(event.invite, this.#getInviteName(event.invite));
+        if (isNew && this.panel.isConnected) {
+          this.panel.devices.audio?.playTone("second-caller");
+        }
       } else if (event.type === "callState") {
         this.#handleState(event);
       }
@@ -74,7 +80,10 @@ export class Line {
     this.#stateName = name;
     this.#notification?.close();
     if (isEnded) {
-      if (call) {
+      if (call && !call.isAccepted && !call.isDeclined && name === "busy") {
+        // The caller's attempt has run out just as it got the line, and a waiting one dials again.
+        this.#log.recordBusyCaller(call.invite, call.name);
+      } else if (call) {
         const duration = formatDuration(performance.now() - this.panel.connectionTime);
         const outcome = name === "lost" ? `Cut off after ${duration}` : `Talked for ${duration}`;
         const isMissed = !call.isAccepted && !call.isDeclined;
@@ -82,7 +91,6 @@ export class Line {
         this.#log.addEntry(call.name, call.isAccepted ? outcome : isMissed ? "Missed" : "Declined", isMissed, messages);
       }
       this.#call = undefined;
-      this.#log.clearBusyCallers();
       this.panel.endCall();
     } else if (call && name === "connected") {
       call.isAccepted = true;

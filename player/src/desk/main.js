@@ -4,7 +4,7 @@
 /** @import { methods } from "./worker.js" */
 
 import { CredentialGate } from "../credential/gate.js";
-import { getElement, setShown, setText } from "../dom.js";
+import { getElement, setShown } from "../dom.js";
 import { WorkerClient } from "../rpc.js";
 import { InviteView } from "./invite-view.js";
 import { Line } from "./line.js";
@@ -22,8 +22,7 @@ const gate = new CredentialGate(worker, {
   startAudio: () => line.panel.devices.startAudio(),
   async handleOpened(hasReadableInvites) {
     invites.callUrl = gate.callUrl;
-    setText("invite-notice", hasReadableInvites ? "" : describeError("lost-list"));
-    await invites.showInvites();
+    await invites.showInvites(hasReadableInvites ? "" : describeError("lost-list"));
     await worker.callMethod("startListener");
     setShown("enable-notifications", globalThis.Notification?.permission === "default");
   },

@@ -21,6 +21,7 @@ const ERROR_TEXTS = {
   "damaged-list": "This file is not a list of invites, or it is damaged.",
   "foreign-list": "This list of invites belongs to another credential.",
   "lost-list": "The stored invites are unreadable, so nobody can call. Import a backup, or create new invites.",
+  "empty-backup": "There is no invite, so no backup was saved.",
   "duplicate-name": "An invite has this name already.",
   "too-many-invites": "A desk holds at most 4,096 invites. Revoke some first.",
 };

@@ -1,7 +1,5 @@
 // Runs a reporter's line, and keeps the credential and the invites.
 
-/** @import { StoredLists } from "../credential/messages.js" */
-
 import { PartyHost } from "../call/party-host.js";
 import { CredentialStore } from "../credential/store.js";
 import { exposeMethods } from "../rpc.js";
@@ -20,7 +18,7 @@ const store = new CredentialStore(
 export const methods = {
   ...host.methods,
   ...store.methods,
-  exportInvites: () => /** @type {StoredLists} */ (store.desk.encodeLists()).confirmed,
+  exportInvites: () => store.desk.encodeBackup(),
   importInvites: (/** @type {string} */ text) => store.changeInvites((desk) => desk.importList(text)),
   renameInvite: (/** @type {string} */ name, /** @type {string} */ newName) =>
     store.changeInvites((desk) => desk.renameInvite(name, newName)),

@@ -18,6 +18,14 @@ const TONES = {
     ],
   },
   ringback: { period: 4, isRepeated: true, notes: [[425, 0, 1]] },
+  "second-caller": {
+    period: 0.5,
+    isRepeated: false,
+    notes: [
+      [440, 0, 0.15],
+      [440, 0.3, 0.15],
+    ],
+  },
   connected: {
     period: 0.3,
     isRepeated: false,
@@ -46,6 +54,11 @@ export class AudioGraph {
   #tone;
   /** @type {AudioWorkletNode | undefined} */
   #playout;
+
+  /** Whether the context does not run although the worklets have started. */
+  get isStopped() {
+    return this.#playout !== undefined && this.context.state !== "running";
+  }
 
   /** Starts the worklets, and returns their ports for the worker. */
   async startWorklets() {

@@ -12,26 +12,28 @@ import { CONNECT_LABELS, describeState } from "./states.js";
 
 /** A source that waits on a busy line dials again after this time. */
 const REDIAL_DELAY_MS = 500;
+/** After this long in the state "reconnecting", the other party has timed the call out, so a new one is dialed. */
+const RECONNECTING_TIMEOUT_MS = 17_000;
 /** No other link helps in these states. */
-const SITE_STATES = [
-  "loading",
-  "framed",
-  "insecure-page",
-  "unsupported-browser",
-  "failed",
-  "no-manifest",
-  "no-gateway",
-];
+const FINAL_STATES = ["framed", "insecure-page", "unsupported-browser", "failed"];
+const STATES_WITHOUT_FORM = [...FINAL_STATES, "loading", "no-manifest", "no-gateway"];
 
-const firstInvite = takeFragment();
+/** The invite of the newest link. The chat, and everything that the page dials, belong to it. */
+let invite = takeFragment();
 /** @type {WorkerClient<typeof methods, PartyEvent>} */
 const worker = new WorkerClient(new URL("worker.js", import.meta.url));
 const panel = new CallPanel(worker);
 const air = new AirView(worker, panel);
+const obstacleSearch = findObstacle();
 let stateName = "loading";
 /** From the press of the green button to the end of the call. */
 let isActive = false;
-let waitsOnLine = false;
+/** Whether a busy line is dialed again, and whether it has been found busy. */
+let [waitsOnLine, isQueued] = [false, false];
+/** It counts the links that were opened. */
+let linkIndex = 0;
+/** The newest attempt to call, the first one with `invite`, and the one that the worker's events belong to. */
+let [dialIndex, firstDialIndex, eventDialIndex] = [0, 1, 0];
 /** @type {ReturnType<typeof setTimeout> | undefined} */
 let redialTimer;
 
@@ -39,68 +41,117 @@ function showState(name = stateName) {
   stateName = name;
   const connect = CONNECT_LABELS.get(name);
   const hasDevices = isActive || connect !== undefined;
-  panel.showState(name, describeState(name, air.isGuest), { connect, hangUp: isActive ? "Hang up" : "", hasDevices });
+  const texts = describeState(name, air.isGuest, panel.devices.hasOpenDevice);
+  panel.showState(name, texts, { connect, hangUp: isActive ? "Hang up" : "", hasDevices });
   air.updateView();
-  setShown("invite-form", !hasDevices && !SITE_STATES.includes(name));
+  setShown("invite-form", !hasDevices && !STATES_WITHOUT_FORM.includes(name));
 }
 
 /** @param {string} name */
 function endCall(name) {
-  [isActive, waitsOnLine] = [false, false];
+  [isActive, waitsOnLine, isQueued] = [false, false, false];
   clearTimeout(redialTimer);
-  panel.endCall();
+  // A source that finds the line busy is about to wait on it with the same devices.
+  if (name !== "busy" || panel.isConnected) {
+    panel.endCall();
+  }
   showState(name);
 }
 
-/** @param {string} text */
-function setInvite(text) {
-  return worker.callMethod("setInvite", text).then((isGuest) => ((air.isGuest = isGuest), endCall("ready")), endCall);
+/**
+ * Ends the call and the conversation of the previous link, unless the user objects to losing them.
+ * @param {string} text
+ */
+async function openLink(text) {
+  const isSameInvite = text === invite;
+  if (isActive && (isSameInvite || !text)) {
+    return;
+  }
+  const losses = [
+    panel.isConnected ? "This call ends." : "",
+    panel.chat.hasReceivedFile ? "The received files are removed from this page." : "",
+  ].filter(Boolean);
+  if (!isSameInvite && losses.length > 0 && !confirm(`Open the new link? ${losses.join(" ")}`)) {
+    return;
+  }
+  const currentLinkIndex = ++linkIndex;
+  worker.callMethod("stop");
+  endCall("loading");
+  if (!isSameInvite) {
+    [invite, firstDialIndex] = [text, dialIndex + 1];
+    panel.chat.discardMessages();
+  }
+  const result = (await obstacleSearch) ?? (await worker.callMethod("checkInvite", text).catch(String));
+  if (currentLinkIndex === linkIndex) {
+    air.isGuest = result === true;
+    showState(typeof result === "string" ? result : "ready");
+  }
 }
 
 function dialInvite() {
-  worker.callMethod("dialInvite").catch(endCall);
+  const currentDialIndex = ++dialIndex;
+  worker
+    .callMethod("dialInvite", invite, dialIndex)
+    .catch((name) => isActive && currentDialIndex === dialIndex && endCall(name));
 }
 
 /** @param {CallStateEvent} state */
 function handleState({ name, isEnded }) {
+  clearTimeout(redialTimer);
   if (name === "busy" && waitsOnLine) {
+    isQueued = true;
     redialTimer = setTimeout(dialInvite, REDIAL_DELAY_MS);
-  } else if (isEnded) {
-    endCall(name);
-  } else {
-    waitsOnLine &&= name !== "ringing" && name !== "connected";
-    if (!panel.isConnected) {
-      panel.devices.audio?.playTone(name === "ringing" ? "ringback" : undefined);
+    return showState("queued");
+  }
+  if (isEnded) {
+    return endCall(name);
+  }
+  if (name === "reconnecting") {
+    redialTimer = setTimeout(
+      () => (panel.forgetPeer(), dialInvite(), showState("connecting")),
+      RECONNECTING_TIMEOUT_MS,
+    );
+  }
+  // The page has promised that it rings when the reporter is back.
+  waitsOnLine = name === "absent" || (waitsOnLine && name !== "connected");
+  isQueued &&= !["absent", "ringing", "connected"].includes(name);
+  if (!panel.isConnected) {
+    panel.devices.audio?.playTone(name === "ringing" ? "ringback" : undefined);
+  }
+  showState(isQueued && (name === "connecting" || name === "waiting") ? "queued" : name);
+}
+
+/** @param {PartyEvent} event */
+function handleEvent(event) {
+  if (event.type === "dial") {
+    eventDialIndex = event.dialIndex;
+    panel.chat.failPendingItems();
+  } else if ("id" in event) {
+    // The last messages of a call may follow its end.
+    return eventDialIndex >= firstDialIndex && panel.handleEvent(event);
+  } else if (isActive && eventDialIndex === dialIndex) {
+    panel.handleEvent(event);
+    if (event.type === "callState") {
+      handleState(event);
+    } else if (event.type === "airState") {
+      air.handleAirState(event);
     }
-    showState(waitsOnLine && (name === "connecting" || name === "waiting") ? "queued" : name);
   }
 }
 
 worker.handleFailure = () => endCall("failed");
 worker.handleEvents = (events) => {
-  for (const event of events) {
-    // After a hang-up, the page has said all there is to say.
-    if (isActive || "id" in event) {
-      panel.handleEvent(event);
-    }
-    if (isActive && event.type === "callState") {
-      handleState(event);
-    } else if (isActive && event.type === "airState") {
-      air.handleAirState(event);
-    }
-  }
+  events.forEach(handleEvent);
   panel.advancePlayback();
 };
 panel.onDeviceChange = showState;
 panel.onConnect = async () => {
-  const isBusy = stateName === "busy";
-  if ((await panel.prepareDevices()) && !isActive) {
-    // The previous call's last events precede the answer.
-    await worker.callMethod("stop");
-    [isActive, waitsOnLine] = [true, isBusy];
+  const [isBusy, currentLinkIndex] = [stateName === "busy", linkIndex];
+  if ((await panel.prepareDevices()) && !isActive && currentLinkIndex === linkIndex) {
+    [isActive, waitsOnLine, isQueued] = [true, isBusy, isBusy];
+    dialInvite();
     panel.devices.setInCall(true);
     showState(isBusy ? "queued" : "connecting");
-    dialInvite();
   }
 };
 panel.onHangUp = () => {
@@ -110,14 +161,12 @@ panel.onHangUp = () => {
 getElement("invite-form", HTMLFormElement).onsubmit = (event) => {
   event.preventDefault();
   const field = getElement("invite", HTMLInputElement);
-  setInvite(decodeEscapes(field.value));
+  openLink(decodeEscapes(field.value));
   field.value = "";
 };
 addEventListener("hashchange", () => {
   const text = takeFragment();
-  return isActive || SITE_STATES.includes(stateName) || setInvite(text);
+  return FINAL_STATES.includes(stateName) || openLink(text);
 });
 
-showState();
-const obstacle = await findObstacle();
-await (obstacle ? showState(obstacle) : setInvite(firstInvite));
+await openLink(invite);

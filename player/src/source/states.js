@@ -3,6 +3,7 @@
 import { COMMON_TEXTS } from "../call/states.js";
 
 const ASK_FOR_LINK = "Ask the reporter for a new link.";
+const OPEN_DEVICE_TEXT = "Nobody hears or sees you until you call again.";
 
 /** @type {typeof COMMON_TEXTS} */
 const STATE_TEXTS = {
@@ -55,12 +56,13 @@ const GUEST_TEXTS = {
 /**
  * @param {string} name
  * @param {boolean} isGuest Whether the invite leads to a studio.
+ * @param {boolean} hasOpenDevice
  * @returns {[string, string]}
  */
-export function describeState(name, isGuest) {
+export function describeState(name, isGuest, hasOpenDevice) {
   const [heading, explanation] = (isGuest && GUEST_TEXTS[name]) || STATE_TEXTS[name] || [name, ""];
   const adaptText = (/** @type {string} */ text) => (isGuest ? text.replaceAll("reporter", "editor") : text);
-  return [adaptText(heading), adaptText(explanation)];
+  return [adaptText(heading), name === "hung-up" && hasOpenDevice ? OPEN_DEVICE_TEXT : adaptText(explanation)];
 }
 
 /** The label of the green button, in the states that have it. */

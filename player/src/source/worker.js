@@ -2,26 +2,32 @@
 
 import { PartyHost } from "../call/party-host.js";
 import { HAS_WEB_TRANSPORT } from "../driver.js";
-import { exposeMethods } from "../rpc.js";
+import { exposeMethods, postEvents } from "../rpc.js";
 import { fetchFile, fetchManifest } from "../site.js";
 import loadModule, { checkInvite, dialInvite } from "./module.js";
 
 const host = new PartyHost();
 const loading = fetchFile("source/module_bg.wasm").then((bytes) => loadModule({ module_or_path: bytes }));
-let [invite, manifest] = ["", ""];
+let manifest = "";
 
 export const methods = {
   ...host.methods,
   /**
-   * Returns whether `text` leads to a studio, and contacts no relay. Throws the name of a state if it cannot be dialed.
-   * @param {string} text
+   * Returns whether `invite` leads to a studio, and contacts no relay. Throws the name of a state if it cannot be dialed.
+   * @param {string} invite
    */
-  async setInvite(text) {
+  async checkInvite(invite) {
     [manifest] = await Promise.all([fetchManifest(), loading]);
-    const isStudio = checkInvite(text, manifest);
-    invite = text;
-    return isStudio;
+    return checkInvite(invite, manifest);
   },
-  dialInvite: () => host.setParty(dialInvite(invite, manifest, HAS_WEB_TRANSPORT)),
+  /**
+   * @param {string} invite
+   * @param {number} dialIndex
+   */
+  dialInvite(invite, dialIndex) {
+    const party = dialInvite(invite, manifest, HAS_WEB_TRANSPORT);
+    postEvents([{ type: "dial", dialIndex }]);
+    host.setParty(party);
+  },
 };
 exposeMethods(methods);

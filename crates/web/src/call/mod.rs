@@ -138,13 +138,25 @@ impl CallParty {
         self.chat.accept_file(ItemId(id));
     }
 
+    /// Tells the sender that the page shows a text.
+    #[wasm_bindgen(js_name = confirmText)]
+    pub fn confirm_text(&mut self, id: u32) {
+        self.chat.confirm_text(ItemId(id));
+    }
+
     /// Tells the sender that the page holds a verified file.
     #[wasm_bindgen(js_name = confirmFile)]
     pub fn confirm_file(&mut self, id: u32) {
         self.chat.confirm_file(ItemId(id));
     }
 
-    /// Declines, withdraws or aborts a file.
+    /// Gives up a file that the browser cannot read or store.
+    #[wasm_bindgen(js_name = abortFile)]
+    pub fn abort_file(&mut self, id: u32) {
+        self.chat.abort_file(ItemId(id));
+    }
+
+    /// Declines or withdraws a file.
     #[wasm_bindgen(js_name = cancelFile)]
     pub fn cancel_file(&mut self, id: u32) {
         self.chat.cancel_file(ItemId(id));
@@ -181,9 +193,6 @@ impl CallParty {
                 return convert_event(&event);
             }
             if let Some(event) = self.chat.poll_event() {
-                if let blindrelay_client_core::chat::ChatEvent::Text { id, .. } = event {
-                    self.chat.confirm_text(id);
-                }
                 return convert_event(&PartyEvent::from(event));
             }
             if let Some(message) = self.chat.take_air_message() {

@@ -1,0 +1,14 @@
+# A waiting caller ended an interrupted call
+
+**Found by** a model that tested the pages.
+
+**How it showed.** While a second source waited, an outage of 2.6 s cut the first one off. Without the second source, the call resumed after 12 s.
+
+**Cause.** The listener gave the line to any caller after 2 s of silence. That rule exists for a source whose device has restarted.
+
+**Fix.** It applies only to a caller with the call's own invite. Any other waits until the call ends, at the latest after 15 s of silence.
+
+**Cost.** After a caller has crashed, the line is busy for others for 15 s instead of 2 s. The command's `call dial` exits with "busy" in that time.
+
+**Tests.** `caller_with_another_invite_does_not_end_a_call_that_can_resume` and `caller_with_another_invite_gets_the_line_when_the_call_times_out`.
+`replaced_caller_learns_of_its_end_after_later_calls` relied on the fault, and now replaces its caller with the same invite.

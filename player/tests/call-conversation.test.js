@@ -1,0 +1,154 @@
+// What belongs to one invite stays with it, and what the pages say about messages and files is true.
+
+import assert from "node:assert/strict";
+import { writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+
+import { CallPage, LAPTOP, PASSPHRASE, SOURCE, launchChromium, startCallCluster } from "./call-page.js";
+import { waitUntil } from "./cluster.js";
+
+/** @import { TestContext } from "node:test" */
+
+const browser = await launchChromium(SOURCE);
+after(() => browser.close());
+
+/**
+ * Returns a desk, and the page of its source Ada.
+ * @param {TestContext} context
+ */
+async function openParties(context, scriptConstants = {}) {
+  const cluster = Object.assign(await startCallCluster(context, 1), { scriptConstants });
+  const desk = (await CallPage.openDesk(browser, cluster)).closeAfter(context);
+  const source = (await CallPage.open(browser, await desk.createLink("Ada"), LAPTOP)).closeAfter(context);
+  source.page.on("dialog", (dialog) => dialog.accept());
+  return { cluster, desk, source };
+}
+
+/** @param {string} name */
+function createFile(name) {
+  return { name, mimeType: "text/plain", buffer: Buffer.from(name) };
+}
+
+test("a new link ends the call, drops its conversation, and is the one that is dialed", async (context) => {
+  const { desk, source } = await openParties(context);
+  const secondLink = await desk.createLink("Ben");
+  await source.connectCall(desk, "Ada");
+  await desk.sendMessage("for Ada only");
+  await source.waitForText("#messages", "for Ada only");
+  await source.page.fill("#chat-text", "a draft of Ada");
+  await source.page.goto(secondLink);
+  await source.waitForState("ready", "Call the reporter");
+  await desk.waitForState("waiting", "Ready for calls");
+  await source.connectCall(desk, "Ben");
+  assert.deepEqual([await source.page.innerHTML("#messages"), await source.page.inputValue("#chat-text")], ["", ""]);
+});
+
+test("sources that wait for a closed desk ring in turn, and keep their mute and their camera", async (context) => {
+  const { desk, source: ada } = await openParties(context);
+  const ben = (await CallPage.open(browser, await desk.createLink("Ben"))).closeAfter(context);
+  await desk.pressButton("Lock");
+  await desk.waitForState("locked", "Your desk is locked");
+  for (const source of [ada, ben]) {
+    for (const label of ["Check microphone", "Mute", "Turn on camera", "Call"]) {
+      await source.pressButton(label);
+    }
+  }
+  await Promise.all([ada, ben].map((source) => source.waitForState("absent", "The reporter is offline")));
+  await desk.page.fill("#passphrase", PASSPHRASE);
+  await desk.page.keyboard.press("Enter");
+  await desk.waitForText("#heading", "is calling");
+  const isAdaFirst = (await desk.page.innerText("#heading")).includes("Ada");
+  const [first, second, secondName] = isAdaFirst ? [ada, ben, "Ben"] : [ben, ada, "Ada"];
+  await second.waitForState("queued", "Waiting on the line");
+  await desk.pressButton("Accept");
+  await first.waitForState("connected", "Connected");
+  await first.pressButton("Hang up");
+  await desk.waitForState("ringing", `${secondName} is calling`);
+  await desk.pressButton("Accept");
+  await desk.waitForColors(SOURCE.colors);
+  assert.doesNotMatch(await desk.page.innerText("#calls"), /Missed/);
+  for (const source of [first, second]) {
+    assert.equal(await source.page.innerText("#microphone-label"), "Unmute");
+  }
+  await desk.waitForSilence();
+  await second.pressButton("Unmute");
+  await desk.waitForTone(SOURCE.toneHz);
+
+  await first.pressButton("Turn on camera");
+  await first.waitForText("#explanation", "Nobody hears or sees you");
+});
+
+test("every selected file arrives or says why not, and a received one is kept until it is removed", async (context) => {
+  const { cluster, desk, source } = await openParties(context);
+  await source.connectCall(desk, "Ada");
+  const names = Array.from({ length: 18 }, (_, index) => `page-${index}.txt`);
+  await source.page.setInputFiles("#attachment", names.map(createFile));
+  for (const name of names) {
+    await desk.page.locator("li", { hasText: name }).getByRole("button", { name: "Receive" }).click();
+  }
+  await waitUntil(
+    () => source.page.locator("#messages li", { hasText: "Delivered" }).count(),
+    (count) => count === names.length,
+  );
+
+  const path = join(cluster.directory, "edited.txt");
+  await writeFile(path, "first version");
+  await source.page.setInputFiles("#attachment", path);
+  await desk.waitForText("#messages", "edited.txt");
+  await writeFile(path, "a second, longer version");
+  await desk.pressButton("Receive");
+  await source.waitForText("#messages .failure", "the file has changed");
+  await desk.waitForText("#messages .failure", "device could not read");
+
+  await desk.page.setInputFiles("#attachment", createFile("reply.txt"));
+  await source.pressButton("Receive");
+  await source.saveFile("reply.txt");
+  await source.pressButton("Hang up");
+  await desk.waitForText("#call-list summary", "Files to save");
+  const checkWarning = () =>
+    source.page.evaluate(() => !dispatchEvent(new Event("beforeunload", { cancelable: true })));
+  await source.waitForState("hung-up", "The call has ended");
+  assert.equal(await checkWarning(), true);
+  await source.pressButton("Remove");
+  assert.equal(await checkWarning(), false);
+});
+
+test("a message is not delivered while the desk asks whether to leave", async (context) => {
+  const { desk, source } = await openParties(context);
+  await source.connectCall(desk, "Ada");
+  desk.page.removeAllListeners("dialog");
+  const [dialog] = await Promise.all([
+    desk.page.waitForEvent("dialog"),
+    desk.page.evaluate(() => void window.setTimeout(() => location.reload())),
+  ]);
+  await source.sendMessage("one more thing");
+  await setTimeout(1000);
+  await dialog.accept();
+  await desk.waitForState("locked", "Your desk is locked");
+  // If the desk's hang-up is lost, the source's page gives the call up later.
+  await source.waitForText("#messages", "Failed: the call ended");
+});
+
+test("a source whose desk has crashed fails its messages, and is told that the reporter is offline", async (context) => {
+  const { desk, source } = await openParties(context, { RECONNECTING_TIMEOUT_MS: 4000 });
+  await source.connectCall(desk, "Ada");
+  await desk.page.workers()[0]?.evaluate(() => void self.setTimeout(close));
+  await source.waitForState("reconnecting", "Reconnecting");
+  await source.sendMessage("still there?");
+  await source.waitForText("#messages", "Failed: the call ended");
+  await source.waitForState("absent", "The reporter is offline");
+});
+
+test("Call works again after the site was unreachable", async (context) => {
+  const { cluster, desk, source } = await openParties(context);
+  await source.waitForState("ready", "Call the reporter");
+  cluster.missingPaths = ["/media/worklet.js"];
+  await source.pressButton("Call");
+  await source.waitForText("#notice", "did not load");
+  cluster.missingPaths = [];
+  await source.connectCall(desk, "Ada");
+  await desk.waitForTone(SOURCE.toneHz);
+  assert.equal(await source.page.innerText("#notice"), "");
+});
