@@ -118,6 +118,7 @@ impl Desk {
     /// Returns the text of a new invite, which is valid for `day_count` days or until the credential expires.
     #[wasm_bindgen(js_name = createInvite)]
     pub fn create_invite(&mut self, name: String, day_count: u32) -> Result<String, String> {
+        self.trust.verify_credential(&self.signer.credential, get_wall()).map_err(get_refusal_name)?;
         self.check_name(&name)?;
         self.check_room(1)?;
         let expiry = get_wall() + Duration::from_secs(u64::from(day_count) * 24 * 3600);
@@ -127,6 +128,12 @@ impl Desk {
         self.confirmed.insert(name, entry);
         let format_record = || TextRecord::new(Kind::Invite, Protection::None, codec::encode(&invite)).encode();
         Ok(invite.format_fragment().unwrap_or_else(format_record).trim_start_matches('#').to_owned())
+    }
+
+    /// Returns when the credential expires, and with it every invite, in Unix milliseconds.
+    #[wasm_bindgen(js_name = getCredentialExpiryMs)]
+    pub fn get_credential_expiry_ms(&self) -> f64 {
+        self.signer.credential.get_unverified().expiry.0 as f64 * 1000.0
     }
 
     /// Changes the name of a confirmed invite.

@@ -60,7 +60,7 @@ export const CHAT_MARKUP = /* HTML */ `
       ></textarea>
       <button id="chat-send">Send</button>
       <button id="attach" type="button">Send a file</button>
-      <input id="attachment" type="file" multiple hidden />
+      <input id="attachment" type="file" autocomplete="off" multiple hidden />
     </form>
   </section>
 `;

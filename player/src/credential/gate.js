@@ -8,15 +8,17 @@ import { findObstacle } from "../call/states.js";
 import { getElement, setShown, setText, takeFragment } from "../dom.js";
 import { fetchFile } from "../site.js";
 import { deleteAllRecords, loadRecord, lockRecord } from "../storage.js";
+import { showCredentialNotices } from "./notices.js";
 import { readRecordFile } from "./record-file.js";
 
-const LOCK_QUESTION = "Lock this page? That interrupts any call or broadcast, and discards messages and unsaved files.";
+const LOCK_QUESTION =
+  "Lock this page? That interrupts any call or broadcast, and discards messages and whatever is unsaved.";
 const FIELDS_MARKUP = /* HTML */ `
   <div role="status">
     <h2 id="gate-heading"></h2>
     <p id="gate-explanation"></p>
   </div>
-  <label id="credential-field">Credential file <input id="credential" type="file" required /></label>
+  <label id="credential-field">Credential file <input id="credential" type="file" autocomplete="off" required /></label>
   <label id="passphrase-field">Passphrase <input id="passphrase" type="password" autocomplete="off" required /></label>
   <label id="repetition-field"
     >Passphrase again <input id="repetition" type="password" autocomplete="off" required
@@ -152,6 +154,10 @@ export class CredentialGate {
       buttons.forEach((button) => (button.disabled = false));
     }
     this.#form.reset();
+    // A trial's credential is short-lived, and is not stored.
+    if (document.body.dataset.state !== "demo") {
+      showCredentialNotices(this.#worker);
+    }
     await this.#page.handleOpened(hasReadableInvites, buttonId);
     setShown("gate", false);
     setShown("call", true);

@@ -2,12 +2,13 @@
 
 import { getElement, setShown, setText } from "../dom.js";
 
+/** Without `autocomplete="off"`, a browser writes a field to its profile, to restore the tab. */
 const MARKUP = /* HTML */ `
   <p>
     Send this link to <bdi id="link-name"></bdi>. It is shown only once, and whoever has it can call under that name.
   </p>
   <div class="row">
-    <input id="link" aria-label="The new link" readonly />
+    <input id="link" aria-label="The new link" autocomplete="off" readonly />
     <button id="copy-link">Copy</button>
     <button id="dismiss-link">Done</button>
   </div>

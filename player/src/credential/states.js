@@ -26,8 +26,7 @@ const ERROR_TEXTS = {
   "different-passphrases": "The two passphrases differ.",
   "damaged-credential": "The credential is incomplete or damaged, or from a later release.",
   "invalid-name": "A name has 1 to 64 characters, on one line.",
-  "storage-failed":
-    "The browser did not store this change, so it is undone when you close this tab. Free some disk space.",
+  "storage-failed": "The browser has not stored this change. Free some disk space.",
   "file-too-large": "This file is too large to be a credential or a list of invites.",
 };
 

@@ -8,6 +8,8 @@ import { HAS_WEB_TRANSPORT } from "../driver.js";
 import { fetchManifest } from "../site.js";
 import { loadRecord, saveRecord } from "../storage.js";
 
+const SAVE_RETRY_INTERVAL_MS = 2000;
+
 /** @typedef {string | Uint8Array} Secret A passphrase, or the key that a studio has held. */
 
 /** @template {Desk} [PageDesk=Desk] The class of the page's own module. */
@@ -15,6 +17,11 @@ export class CredentialStore {
   /** @type {PageDesk | undefined} */
   #desk;
   #isStored = true;
+  /** Whether the newest write of a change has failed. It is repeated until it succeeds. */
+  #hasUnsavedChange = false;
+  #reportSaveState = () => {};
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  #retryTimer;
   #host;
   #loading;
   #createDesk;
@@ -46,6 +53,14 @@ export class CredentialStore {
         this.methods.listInvites().forEach(({ name }) => this.desk.confirmInvite(name));
       }
     },
+    /** Returns whether a change is unsaved, as soon as that differs from `knownState`. It serves one caller. */
+    waitForSaveState: async (/** @type {boolean} */ knownState) => {
+      while (this.#hasUnsavedChange === knownState) {
+        await new Promise((resolve) => (this.#reportSaveState = () => resolve(undefined)));
+      }
+      return this.#hasUnsavedChange;
+    },
+    getCredentialExpiryMs: () => this.desk.getCredentialExpiryMs(),
     startListener: () => this.#host.setParty(this.desk.startListener(HAS_WEB_TRANSPORT)),
     listInvites: () => /** @type {InviteRow[]} */ (this.desk.listInvites()),
     createInvite: (/** @type {string} */ name, /** @type {number} */ dayCount) =>
@@ -82,8 +97,22 @@ export class CredentialStore {
     applyInvites();
     const result = change(this.desk);
     applyInvites();
-    await this.#saveDesk();
+    await this.#saveChange();
     return result;
+  }
+
+  async #saveChange() {
+    try {
+      await this.#saveDesk();
+      this.#hasUnsavedChange = false;
+    } catch (error) {
+      this.#hasUnsavedChange = true;
+      clearTimeout(this.#retryTimer);
+      this.#retryTimer = setTimeout(() => this.#saveChange().catch(() => {}), SAVE_RETRY_INTERVAL_MS);
+      throw error;
+    } finally {
+      this.#reportSaveState();
+    }
   }
 
   /**
