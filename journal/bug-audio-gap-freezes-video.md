@@ -10,6 +10,8 @@
 
 **Fix.** `AudioClock` keeps an offset to the local time. If the packets lag by over 100 ms throughout 150 ms, their timestamps skip that lag.
 
+The step back also let a guest go on air with a picture from before the notice, so the start of their air time now respects the pictures' timestamps too.
+
 **Option that lost.** Skipping at any long interval between two packets takes a stalled worker for a gap, although its packets then arrive in a burst.
 
 ## The speaker
@@ -20,5 +22,9 @@
 
 **Fix.** At the context's error, or when the device is no longer listed, the page changes to the default speaker and says so. The choice is a part of `DeviceChoices`.
 A waiting desk also warns when its audio does not run.
+
+## The ring
+
+A model that tested the clients found that the desk did not ring while its Rename or Revoke dialog was open, which blocks the page. The worker now starts the ring in the playout worklet.
 
 **Tests.** `call-audio.test.js`.

@@ -12,3 +12,9 @@
 
 **Tests.** `caller_with_another_invite_does_not_end_a_call_that_can_resume` and `caller_with_another_invite_gets_the_line_when_the_call_times_out`.
 `replaced_caller_learns_of_its_end_after_later_calls` relied on the fault, and now replaces its caller with the same invite.
+
+## A second device of the reporter
+
+A model that tested the clients found the same effect with two listening devices. While the one in the call was cut off for 8 s, the other refused the caller's
+new handshake as an unknown invite, and the caller gave up after 3 s. It now ignores that refusal until its call has been silent for 15 s.
+So a caller whose listener has restarted without the invite also learns that only after 15 s. The test is `second_listener_without_the_invite_ends_no_call_that_can_resume`.

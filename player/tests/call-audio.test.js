@@ -11,6 +11,8 @@ import { CallPage, startCallCluster } from "./call-page.js";
 import { waitUntil } from "./cluster.js";
 import { SoundServer } from "./sound-server.js";
 
+const RING_HZ = 659;
+
 /**
  * Passes packets that arrive at `arrivalsMs` to a clock. Returns their timestamps, and the largest step back of the clock.
  * @param {number[]} arrivalsMs
@@ -51,7 +53,7 @@ test("a stalled worker, a device's long buffer and a drifting device add no gap"
   }
 });
 
-test("a desk whose chosen speaker is disconnected says so, and rings on the default one", async (context) => {
+test("a desk whose chosen speaker is disconnected says so, and rings on the default one, also behind a dialog", async (context) => {
   const [cluster, sound] = await Promise.all([startCallCluster(context, 1), SoundServer.start("Laptop", "Headset")]);
   const browser = await chromium.launch({
     executablePath: findProgram("chromium", "CHROMIUM"),
@@ -73,9 +75,15 @@ test("a desk whose chosen speaker is disconnected says so, and rings on the defa
 
   const source = await CallPage.open(browser, link);
   await source.pressButton("Call");
+  desk.page.removeAllListeners("dialog");
+  const renaming = desk.pressButton("Rename Ada");
+  const dialog = await desk.page.waitForEvent("dialog");
   // This browser has no microphone.
   await source.pressButton("Call without microphone");
+  await sound.waitForSound("Laptop", RING_HZ);
+  await Promise.all([dialog.dismiss(), renaming]);
   await desk.waitForState("ringing", "Ada is calling");
-  await desk.waitForTone(784);
+  await desk.pressButton("Decline");
+  await desk.waitForSilence();
   assert.deepEqual([...desk.errors, ...source.errors], []);
 });

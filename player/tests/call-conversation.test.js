@@ -7,7 +7,7 @@ import { after, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 
 import { CallPage, LAPTOP, PASSPHRASE, SOURCE, launchChromium, startCallCluster } from "./call-page.js";
-import { waitUntil } from "./cluster.js";
+import { BINARY, Process, waitUntil } from "./cluster.js";
 
 /** @import { TestContext } from "node:test" */
 
@@ -116,7 +116,7 @@ test("every selected file arrives or says why not, and a received one is kept un
 });
 
 test("a message is not delivered while the desk asks whether to leave", async (context) => {
-  const { desk, source } = await openParties(context);
+  const { desk, source } = await openParties(context, { RECONNECTING_TIMEOUT_MS: 4000 });
   await source.connectCall(desk, "Ada");
   desk.page.removeAllListeners("dialog");
   const [dialog] = await Promise.all([
@@ -139,6 +139,27 @@ test("a source whose desk has crashed fails its messages, and is told that the r
   await source.sendMessage("still there?");
   await source.waitForText("#messages", "Failed: the call ended");
   await source.waitForState("absent", "The reporter is offline");
+});
+
+test("a command whose input a desk cannot keep fails, and the next call is confirmed", async (context) => {
+  const cluster = await startCallCluster(context, 1);
+  const desk = (await CallPage.openDesk(browser, cluster)).closeAfter(context);
+  await writeFile(join(cluster.directory, "link"), await desk.createLink("Ada"));
+  await writeFile(join(cluster.directory, "frames"), Buffer.from("\0\0\0\x04memo"));
+  const encoderArgs = "-loglevel error -f lavfi -i sine=r=48000:d=20 -c:a libopus -b:a 32k -f mpegts recording";
+  await new Process("ffmpeg", encoderArgs.split(" "), cluster.directory).exit;
+  for (const [flags, exitCode, outcome] of /** @type {const} */ ([
+    ["--input - < frames", 3, "--send-file"],
+    ["--input - < recording", 3, "--send-file"],
+    ["--send-text hello", 0, "Talked for"],
+  ])) {
+    const caller = new Process("sh", ["-c", `exec "$0" call dial link ${flags}`, BINARY], cluster.directory);
+    context.after(() => caller.stopProcess());
+    await desk.pressButton("Accept");
+    assert.deepEqual(await caller.exit, [exitCode, null], caller.output);
+    await desk.waitForState("waiting", "Ready for calls");
+    await desk.waitForText("#call-list > :first-child", outcome);
+  }
 });
 
 test("Call works again after the site was unreachable", async (context) => {

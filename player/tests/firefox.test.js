@@ -1,6 +1,8 @@
 // Calls between Firefox and Chromium.
 
 import assert from "node:assert/strict";
+import { writeFile } from "node:fs/promises";
+import { join } from "node:path";
 import { test } from "node:test";
 
 import { CallPage, REPORTER, SOURCE, launchChromium, startCallCluster } from "./call-page.js";
@@ -25,6 +27,23 @@ test("Firefox and Chromium talk in either role", async (context) => {
       () => chromiumPage.getPicture(),
       ({ colors }) => /^([rgb]{1,2})\1$/.test(colors) && seenColors.add(colors).size > 1,
     );
+    const path = join(cluster.directory, "memo.pdf");
+    await writeFile(path, "first version");
+    await source.page.setInputFiles("#attachment", path);
+    await desk.waitForText("#messages", "Offered to you");
+    if (isFirefoxSource) {
+      // The file after it is read later, so the first has been hashed once this one has arrived.
+      await source.page.setInputFiles("#attachment", join(cluster.directory, "manifest"));
+      await desk.page.locator("li", { hasText: "manifest" }).getByRole("button", { name: "Receive" }).click();
+      await source.waitForText("#messages", "Delivered");
+      await writeFile(path, "a second, longer version");
+    }
+    await desk.pressButton("Receive");
+    await source.waitForText("#messages", isFirefoxSource ? "the file has changed" : "Delivered");
+    if (!isFirefoxSource) {
+      await desk.waitForText("#messages", "Received and verified");
+      assert.equal(await desk.page.getAttribute("#messages a", "download"), "memo.pdf.untrusted");
+    }
     await source.pressButton("Hang up");
     await desk.waitForState("waiting", "Ready for calls");
     assert.deepEqual([...source.errors, ...desk.errors], []);

@@ -1,13 +1,13 @@
 // A PulseAudio server whose speakers can be connected and disconnected.
 
-import { execFile } from "node:child_process";
+import { execFile, spawn } from "node:child_process";
 import { existsSync } from "node:fs";
 import { mkdtemp, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { promisify } from "node:util";
 
-import { Process, waitUntil } from "./cluster.js";
+import { Process, TIMEOUT_MS, waitUntil } from "./cluster.js";
 
 export class SoundServer {
   /** @type {Map<string, string>} */
@@ -61,6 +61,37 @@ export class SoundServer {
       (await this.runCommand(`list short ${kind}`)).split("\n").map((line) => line.split("\t"));
     const activeIndexes = (await listRows("sink-inputs")).map(([, sinkIndex]) => sinkIndex);
     return (await listRows("sinks")).flatMap(([index, name]) => (activeIndexes.includes(index) ? [name] : []));
+  }
+
+  /**
+   * Waits until the speaker `name` plays a tone of `frequencyHz`.
+   * @param {string} name
+   * @param {number} frequencyHz
+   */
+  async waitForSound(name, frequencyHz) {
+    const [sampleRate, windowLength] = [8000, 800];
+    const args = `-d ${name}.monitor --format=float32le --channels=1 --rate=${sampleRate} --latency-msec=100`.split(
+      " ",
+    );
+    const recorder = spawn("parec", args, { env: this.environment, timeout: TIMEOUT_MS });
+    let bytes = Buffer.alloc(0);
+    for await (const chunk of recorder.stdout) {
+      for (
+        bytes = Buffer.concat([bytes, chunk]);
+        bytes.length >= 4 * windowLength;
+        bytes = bytes.subarray(4 * windowLength)
+      ) {
+        const correlate = (/** @type {(angle: number) => number} */ wave) =>
+          Array.from(
+            { length: windowLength },
+            (_, index) => bytes.readFloatLE(4 * index) * wave((2 * Math.PI * frequencyHz * index) / sampleRate),
+          ).reduce((sum, value) => sum + value);
+        if (Math.hypot(correlate(Math.sin), correlate(Math.cos)) > 0.01 * windowLength) {
+          return void recorder.kill();
+        }
+      }
+    }
+    throw new Error(`the speaker ${name} did not play ${frequencyHz} Hz`);
   }
 
   async stop() {

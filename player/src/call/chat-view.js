@@ -9,6 +9,8 @@ import { runUnlessLeaving } from "./leaving.js";
 
 /** Beyond this, the oldest texts go, so that a flood cannot exhaust the page. */
 const MAX_TEXT_COUNT = 2000;
+/** Firefox opens a download with such a name in a tab, whatever its type. */
+const FIREFOX_OPENED_NAME = /\.(pdf|webp|avif|jxl)[\s.]*$/i;
 const FAILURE_TEXTS = {
   cancelled: "Cancelled",
   "peer-cancelled": "Declined or cancelled by the other side",
@@ -162,7 +164,8 @@ export class ChatView {
    */
   #showReceivedFile(blob, name, status, buttons) {
     const href = URL.createObjectURL(blob);
-    const link = createElement("a", { className: "button unsaved", href, download: name }, "Save");
+    const suffix = navigator.userAgent.includes("Firefox/") && FIREFOX_OPENED_NAME.test(name) ? ".untrusted" : "";
+    const link = createElement("a", { className: "button unsaved", href, download: name + suffix }, "Save");
     const removeButton = guardButton(createElement("button", { hidden: true }, "Remove"), () => {
       URL.revokeObjectURL(href);
       status.replaceChildren("Received, and removed from this page");
@@ -172,6 +175,7 @@ export class ChatView {
     link.onclick = () => {
       removeButton.hidden = false;
       status.replaceChildren("Received and verified. Once it is in your downloads, remove it here.");
+      status.append(suffix && ` Its name ends in “${suffix}”, so that Firefox does not open it.`);
     };
     status.replaceChildren("Received and verified. It is gone with this page unless you save it.");
     this.#replaceButtons(buttons, link, removeButton);

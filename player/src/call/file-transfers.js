@@ -5,6 +5,7 @@
 /** @import { PartyEvent } from "./messages.js" */
 
 import { postEvents } from "../rpc.js";
+import { OutgoingFile } from "./outgoing-file.js";
 
 /** Received bytes become a blob in parts of this size, which the browser may keep outside the worker's memory. */
 const PART_LENGTH = 4 << 20;
@@ -26,7 +27,7 @@ function checkReadable(blob) {
 }
 
 export class FileTransfers {
-  /** @type {Map<number, File>} */
+  /** @type {Map<number, OutgoingFile>} */
   #outgoing = new Map();
   /** @type {Map<number, { parts: Blob[], chunks: Bytes[], chunkLength: number }>} */
   #incoming = new Map();
@@ -48,7 +49,7 @@ export class FileTransfers {
   /** @param {File} file */
   offerFile(file) {
     const id = this.#party.offerFile(file.name, file.size);
-    this.#outgoing.set(id, file);
+    this.#outgoing.set(id, new OutgoingFile(file));
     return id;
   }
 
@@ -84,6 +85,7 @@ export class FileTransfers {
       }
       this.#failures.delete(event.id);
       this.#incoming.delete(event.id);
+      this.#outgoing.get(event.id)?.close();
       this.#outgoing.delete(event.id);
     }
     this.#scheduleTurn();
@@ -98,17 +100,13 @@ export class FileTransfers {
       return;
     }
     this.#isReading = true;
-    // The browser refuses to read a file that has changed since it was chosen.
-    const bytes = await file
-      .slice(start, end)
-      .arrayBuffer()
-      .catch(() => undefined);
+    const bytes = await file.readRange(start, end).catch(() => undefined);
     this.#isReading = false;
     if (!this.#outgoing.has(id)) {
       return;
     }
-    if (bytes?.byteLength === end - start) {
-      this.#party.writeFile(id, new Uint8Array(bytes));
+    if (bytes) {
+      this.#party.writeFile(id, bytes);
       this.#scheduleTurn();
     } else {
       this.#abortFile(id, "unreadable");
@@ -118,6 +116,7 @@ export class FileTransfers {
   /** Makes the reads that are under way leave the party alone, which is about to be freed. */
   close() {
     this.#incoming.clear();
+    this.#outgoing.forEach((file) => file.close());
     this.#outgoing.clear();
   }
 

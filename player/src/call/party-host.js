@@ -6,6 +6,7 @@
 
 import { Driver } from "../driver.js";
 import { LiveAudioDecoder } from "../media/audio-decoder.js";
+import { synthesizeTone } from "../media/tones.js";
 import { Uplink } from "../media/uplink.js";
 import { CALL_PROFILE, PictureEncoder } from "../media/video-encoder.js";
 import { postEvents } from "../rpc.js";
@@ -20,6 +21,8 @@ const AIR_DELAY_US = 500_000;
 
 export class PartyHost {
   videoProfile = CALL_PROFILE;
+  /** Whether the worker plays the ring. It then also sounds while a dialog blocks the page. */
+  playsRing = false;
   /**
    * Gets each event first. The call ignores one for which it returns false.
    * @type {(event: PartyEvent) => boolean}
@@ -38,6 +41,8 @@ export class PartyHost {
   #uplink;
   /** @type {MessagePort | undefined} */
   #capturePort;
+  /** @type {MessagePort | undefined} */
+  #playoutPort;
   /** @type {LiveAudioDecoder | undefined} */
   #audioDecoder;
   /** @type {Content | undefined} */
@@ -48,7 +53,7 @@ export class PartyHost {
   /** What a `CallPanel` calls. */
   methods = {
     setAudioPorts: (/** @type {MessagePort} */ capturePort, /** @type {MessagePort} */ playoutPort) => {
-      this.#capturePort = capturePort;
+      [this.#capturePort, this.#playoutPort] = [capturePort, playoutPort];
       this.#audioDecoder = new LiveAudioDecoder(playoutPort);
       playoutPort.onmessage = ({ data }) => postEvents([data]);
     },
@@ -176,12 +181,18 @@ export class PartyHost {
 
   /** @param {CallStateEvent} state */
   #handleState({ name, isEnded }) {
+    if (this.playsRing && this.#stateName === "ringing") {
+      this.discardAudio();
+    }
     this.#stateName = name;
     // A call rings again if the reporter's desk has restarted.
     if (isEnded || name === "ringing") {
       this.#stopMedia();
     } else if (name === "connected" && !this.#uplink && this.#party && this.#capturePort) {
       this.#startMedia(this.#party, this.#capturePort);
+    }
+    if (this.playsRing && name === "ringing") {
+      this.#playoutPort?.postMessage({ ringSamples: synthesizeTone("ring") });
     }
   }
 

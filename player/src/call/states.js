@@ -11,6 +11,10 @@ export const COMMON_TEXTS = {
   loading: ["Loading", ""],
   connecting: ["Connecting", "Looking for a server."],
   reconnecting: ["Reconnecting", "The other side cannot be heard. Still trying."],
+  "refused-input": [
+    "The other side sent a file in place of live media",
+    "This page cannot keep it, and has ended the call. Ask them to send it with --send-file.",
+  ],
   unreachable: ["No server answers", "Check your internet connection. Still trying."],
   "relays-full": ["The servers are full", "Still trying."],
   "relays-refuse": ["The servers refuse access", "Check this device’s date and time. Still trying."],

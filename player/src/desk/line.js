@@ -85,7 +85,9 @@ export class Line {
         this.#log.recordBusyCaller(call.invite, call.name);
       } else if (call) {
         const duration = formatDuration(performance.now() - this.panel.connectionTime);
-        const outcome = name === "lost" ? `Cut off after ${duration}` : `Talked for ${duration}`;
+        /** @type {Record<string, string | undefined>} */
+        const outcomes = { lost: `Cut off after ${duration}`, "refused-input": STATE_TEXTS[name]?.join(". ") };
+        const outcome = outcomes[name] ?? `Talked for ${duration}`;
         const isMissed = !call.isAccepted && !call.isDeclined;
         const messages = this.panel.chat.takeMessages();
         this.#log.addEntry(call.name, call.isAccepted ? outcome : isMissed ? "Missed" : "Declined", isMissed, messages);
@@ -95,7 +97,6 @@ export class Line {
     } else if (call && name === "connected") {
       call.isAccepted = true;
     } else if (call && !call.isAccepted) {
-      this.panel.devices.audio?.playTone(name === "ringing" ? "ring" : undefined);
       this.#notifyReporter();
     }
     this.#showState();

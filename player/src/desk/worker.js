@@ -6,7 +6,7 @@ import { exposeMethods } from "../rpc.js";
 import { fetchFile } from "../site.js";
 import loadModule, { Desk } from "./module.js";
 
-const host = new PartyHost();
+const host = Object.assign(new PartyHost(), { playsRing: true });
 const loading = fetchFile("desk/module_bg.wasm").then((bytes) => loadModule({ module_or_path: bytes }));
 const store = new CredentialStore(
   host,

@@ -1,48 +1,10 @@
 // The page's audio: the microphone into the capture worklet, the playout worklet into the speaker, and signal tones.
 
 import { SAMPLE_RATE } from "./jitter-buffer.js";
+import { TONES, synthesizeTone } from "./tones.js";
 
 /** The level meter shows the range from this level to full scale. */
 const MIN_LEVEL_DB = -60;
-const TONE_GAIN = 0.15;
-/** Each is a period in seconds, and notes as a frequency, a start and a duration. */
-const TONES = {
-  ring: {
-    period: 2.5,
-    isRepeated: true,
-    notes: [
-      [659, 0, 0.25],
-      [784, 0.25, 0.25],
-      [659, 0.6, 0.25],
-      [784, 0.85, 0.4],
-    ],
-  },
-  ringback: { period: 4, isRepeated: true, notes: [[425, 0, 1]] },
-  "second-caller": {
-    period: 0.5,
-    isRepeated: false,
-    notes: [
-      [440, 0, 0.15],
-      [440, 0.3, 0.15],
-    ],
-  },
-  connected: {
-    period: 0.3,
-    isRepeated: false,
-    notes: [
-      [523, 0, 0.12],
-      [784, 0.12, 0.18],
-    ],
-  },
-  ended: {
-    period: 0.3,
-    isRepeated: false,
-    notes: [
-      [523, 0, 0.12],
-      [392, 0.12, 0.18],
-    ],
-  },
-};
 
 export class AudioGraph {
   /** @type {AudioContext & { setSinkId?(id: string): Promise<void> }} */
@@ -116,17 +78,10 @@ export class AudioGraph {
     if (!name) {
       return;
     }
-    const { period, isRepeated, notes } = TONES[name];
-    const buffer = new AudioBuffer({ length: period * SAMPLE_RATE, sampleRate: SAMPLE_RATE });
-    const samples = buffer.getChannelData(0);
-    for (const [frequency = 0, start = 0, duration = 0] of notes) {
-      for (let index = 0, length = duration * SAMPLE_RATE; index < length; index++) {
-        const envelope = Math.sin((Math.PI * index) / length) ** 0.25;
-        samples[Math.round(start * SAMPLE_RATE) + index] =
-          TONE_GAIN * envelope * Math.sin((2 * Math.PI * frequency * index) / SAMPLE_RATE);
-      }
-    }
-    this.#tone = new AudioBufferSourceNode(this.context, { buffer, loop: isRepeated });
+    const samples = synthesizeTone(name);
+    const buffer = new AudioBuffer({ length: samples.length, sampleRate: SAMPLE_RATE });
+    buffer.copyToChannel(samples, 0);
+    this.#tone = new AudioBufferSourceNode(this.context, { buffer, loop: TONES[name].isRepeated });
     this.#tone.connect(this.context.destination);
     this.#tone.start();
   }

@@ -64,7 +64,7 @@ export class Uplink {
 
   /** Returns the timestamp of what is captured now. */
   getTimestampUs() {
-    return this.#audio.getTimestampUs();
+    return Math.max(this.#audio.getTimestampUs(), this.#pictureTimestampUs);
   }
 
   requestKeyframe() {

@@ -38,15 +38,22 @@ class CaptureProcessor extends AudioWorkletProcessor {
   }
 }
 
-/** Plays the packets that it is sent, and posts its state. A message of `undefined` discards the stream. */
+/**
+ * Plays the packets that it is sent, and posts its state. A message of `undefined` discards the stream, and one with
+ * `ringSamples` repeats those instead, until the next message.
+ */
 class PlayoutProcessor extends AudioWorkletProcessor {
   /** @type {JitterBuffer | undefined} */
   #buffer;
+  /** @type {{ samples: Float32Array, position: number } | undefined} */
+  #ring;
   #quantumCount = 0;
 
   constructor() {
     super();
-    this.port.onmessage = ({ data: packet }) => {
+    this.port.onmessage = ({ data }) => {
+      this.#ring = data?.ringSamples && { samples: data.ringSamples, position: 0 };
+      const packet = this.#ring ? undefined : data;
       this.#buffer = packet && (this.#buffer ?? new JitterBuffer());
       this.#buffer?.addPacket(packet);
     };
@@ -58,7 +65,10 @@ class PlayoutProcessor extends AudioWorkletProcessor {
    */
   process(_inputs, outputs) {
     const output = outputs[0]?.[0];
-    if (this.#buffer && output) {
+    const ring = this.#ring;
+    if (ring && output) {
+      output.forEach((_, index) => (output[index] = ring.samples[ring.position++ % ring.samples.length] ?? 0));
+    } else if (this.#buffer && output) {
       this.#buffer.renderSamples(output);
       if (++this.#quantumCount % REPORT_INTERVAL_QUANTA === 0) {
         const { position, delay, playedLength, concealedLength } = this.#buffer;

@@ -69,7 +69,7 @@ export function describeState(name, isGuest, hasOpenDevice) {
 export const CONNECT_LABELS = new Map([
   ["ready", "Call"],
   ["busy", "Wait on the line"],
-  ...["hung-up", "declined", "unanswered", "lost", "unknown-invite"].map(
+  ...["hung-up", "declined", "unanswered", "lost", "refused-input", "unknown-invite"].map(
     (name) => /** @type {const} */ ([name, "Call again"]),
   ),
 ]);

@@ -10,7 +10,7 @@ use zeroize::Zeroizing;
 use super::handshake::{CallRequest, CallerToken, Initiation};
 use super::session::{Context, LAPSE_TIMEOUT, Session};
 use super::signal::{Answer, Body, CallEnd, CallSignal, HelloId, REFUSAL_CONTEXT, compute_hello_id, encode_refusal};
-use super::slot::CallSlot;
+use super::slot::{CALLER_TIMEOUT, CallSlot};
 use super::{CallEvent, CallId};
 use crate::output::SignalError;
 
@@ -136,7 +136,9 @@ impl Caller {
         if !is_authentic {
             return Err(SignalError::Unauthentic);
         }
-        if reason != CallEnd::UnknownInvite || self.record_refusal(now) {
+        // The refusal may come from another device of the reporter, while the one in the call is interrupted.
+        let can_resume = slot.get_last_heard().is_some_and(|last_heard| now < last_heard + CALLER_TIMEOUT);
+        if reason != CallEnd::UnknownInvite || (self.record_refusal(now) && !can_resume) {
             self.end_call(now, reason, slot, context);
         }
         Ok(())

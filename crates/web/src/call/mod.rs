@@ -1,14 +1,16 @@
 //! Either party of a call.
 
 mod event;
+mod receipts;
 
 use blindrelay_client_core::chat::{AirMessage, Chat, ItemId, is_chat_frame};
-use blindrelay_client_core::{CallEvent, CallNode, CallState, RelayBudget, TrustHolder};
+use blindrelay_client_core::{CallEnd, CallEvent, CallNode, CallState, RelayBudget, TrustHolder};
 use blindrelay_proto::{Bootstrap, Now};
 use wasm_bindgen::prelude::*;
 
 use self::event::PartyEvent;
 pub use self::event::get_refusal_name;
+use self::receipts::Receipts;
 use crate::access::read_manifest;
 use crate::driver::{Driver, export_tunnel_methods};
 use crate::event::Event;
@@ -24,6 +26,7 @@ pub struct CallParty {
     converter: MediaConverter,
     packer: FramePacker,
     chat: Chat,
+    receipts: Receipts,
 }
 
 export_tunnel_methods!(CallParty);
@@ -214,12 +217,15 @@ impl CallParty {
         budget.ignore_names();
         budget.require_gateways();
         node.set_relay_budget(budget);
+        let receipts = Receipts::default();
+        node.set_read_counter(receipts.create_read_counter());
         Self {
             node,
             driver,
             converter: MediaConverter::default(),
             packer: FramePacker::default(),
             chat: Chat::default(),
+            receipts,
         }
     }
 
@@ -232,6 +238,14 @@ impl CallParty {
     fn handle_event(&mut self, event: CallEvent) -> Option<Result<JsValue, JsValue>> {
         let event = match event {
             CallEvent::Frame(frame) | CallEvent::TransferFrame { frame, .. } => {
+                let (now, had_refused) = (self.driver.get_now(), self.receipts.has_refused());
+                self.receipts.record_frame(now.instant, &frame);
+                if self.receipts.has_refused() {
+                    if !had_refused {
+                        self.node.hang_up(now);
+                    }
+                    return None;
+                }
                 if is_chat_frame(&frame) {
                     self.chat.handle_frame(&frame);
                     return None;
@@ -245,16 +259,25 @@ impl CallParty {
                 return Some(convert_event(&Event::Relay { address: address.to_string() }));
             }
             CallEvent::State(state) => {
-                if matches!(state, CallState::Ended(_)) {
+                let is_ended = matches!(state, CallState::Ended(_));
+                if is_ended {
                     self.end_call();
                 }
-                state.into()
+                if matches!(state, CallState::Ended(CallEnd::Session(_))) && self.receipts.has_refused() {
+                    PartyEvent::CallState { name: "refused-input", is_ended, safety_code: None }
+                } else {
+                    state.into()
+                }
             }
             CallEvent::Redialed { .. } => {
                 self.end_call();
+                self.receipts.start_call();
                 return None;
             }
-            CallEvent::Incoming { invite, .. } => PartyEvent::Incoming { invite: invite.to_string() },
+            CallEvent::Incoming { invite, .. } => {
+                self.receipts.start_call();
+                PartyEvent::Incoming { invite: invite.to_string() }
+            }
             CallEvent::BusyCaller { invite } => PartyEvent::BusyCaller { invite: invite.to_string() },
             CallEvent::KeyframeRequested => PartyEvent::KeyframeRequest,
             CallEvent::Bitrate { bits_per_second } => PartyEvent::Bitrate { bits_per_second: bits_per_second as f64 },

@@ -122,6 +122,18 @@ fn second_listener_takes_a_call_only_after_5_seconds_of_silence() {
 }
 
 #[test]
+fn second_listener_without_the_invite_ends_no_call_that_can_resume() {
+    for (outage_ms, expected_end) in [(12_000, None), (17_000, Some(CallEnd::UnknownInvite))] {
+        let mut line = Line::connect();
+        let mut other_listener = line.create_listener();
+        other_listener.session.forget_invite(InviteId([1; 16]));
+        std::mem::swap(&mut line.parties[LISTENER], &mut other_listener);
+        line.run(outage_ms);
+        assert_eq!(line.parties[1].get_end(), expected_end);
+    }
+}
+
+#[test]
 fn caller_that_was_timed_out_while_it_heard_the_listener_connects_again_at_once() {
     let mut line = Line::connect();
     while line.parties[LISTENER].get_end().is_none() {
