@@ -1,5 +1,7 @@
 # The membership service
 
+[Removal records](removal-records.md) have since replaced the lease and the inference that this entry describes.
+
 **Problem.** Webhooks repeat and arrive out of order, at several instances, beside the commands. An older event must never undo a newer one. The roster has only
 max-registers: no compare-and-swap, no leader and no locks. And its removal is unconditional: it voids whatever exists when it runs.
 

@@ -9,10 +9,8 @@ use axum::http::{HeaderMap, HeaderValue};
 use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Json, Router, middleware};
-use blindrelay_client::admin::AdminError;
 use blindrelay_client::names::parse_address;
 use blindrelay_client::store::format_ticket_link;
-use blindrelay_net::get_now;
 use blindrelay_proto::Counters;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -24,12 +22,13 @@ use zeroize::Zeroizing;
 
 use crate::error::{ApiError, ErrorCode};
 use crate::members::{Members, Outcome};
+use crate::planner::Operation;
 use crate::record::{EventTime, Status};
 use crate::tokens::Tokens;
 
 const MAX_BODY_LENGTH: usize = 4096;
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
-/// The most requests in progress.
+/// The most lapses in progress, and the most other requests.
 const MAX_REQUEST_COUNT: u32 = 2048;
 /// A request that other requests for the same member keep from finishing fails after this long.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(25);
@@ -42,15 +41,24 @@ pub struct Service {
     pub members: Members,
     player_url: Url,
     tokens: RwLock<Option<Tokens>>,
-    permits: Arc<Semaphore>,
+    /// Lapses have their own permits, so that no other request keeps one from starting.
+    lapse_permits: Arc<Semaphore>,
+    other_permits: Arc<Semaphore>,
     counters: Mutex<Counters>,
 }
 
 impl Service {
     /// Returns a service whose links open the player at `player_url`.
     pub fn new(members: Members, player_url: Url, tokens: Tokens) -> Self {
-        let permits = Arc::new(Semaphore::new(MAX_REQUEST_COUNT as usize));
-        Self { members, player_url, tokens: Some(tokens).into(), permits, counters: Mutex::default() }
+        let [lapse_permits, other_permits] = [(); 2].map(|()| Arc::new(Semaphore::new(MAX_REQUEST_COUNT as usize)));
+        Self {
+            members,
+            player_url,
+            tokens: Some(tokens).into(),
+            lapse_permits,
+            other_permits,
+            counters: Mutex::default(),
+        }
     }
 
     /// Replaces the accepted tokens. With `None`, every request is told to try again.
@@ -85,25 +93,41 @@ impl Service {
 
     /// Refuses further requests, and waits for those in progress.
     pub async fn drain_requests(&self) {
-        let _permits = self.permits.acquire_many(MAX_REQUEST_COUNT).await;
-        self.permits.close();
+        let drain_permits = async |permits: &Semaphore| {
+            let _permits = permits.acquire_many(MAX_REQUEST_COUNT).await;
+            permits.close();
+        };
+        tokio::join!(drain_permits(&self.lapse_permits), drain_permits(&self.other_permits));
+    }
+
+    /// Compares `event_time` with the roster's time, so that this host's clock makes no difference.
+    async fn check_event_time(&self, event_time: u64) -> Result<EventTime, ApiError> {
+        let admin = self.members.admin();
+        let mut max_time = admin.get_roster_time().await?.0 + MAX_EVENT_LEAD_S;
+        let time = EventTime::try_from(event_time).ok().filter(|time| *time > 0);
+        if time.is_some() && event_time > max_time {
+            // No node may have supplied its time yet.
+            admin.read_gap_serial().await?;
+            max_time = admin.get_roster_time().await?.0 + MAX_EVENT_LEAD_S;
+        }
+        time.filter(|_| event_time <= max_time).ok_or_else(|| {
+            let message =
+                format!("event_time is {event_time}, but must be a Unix time in seconds, from 1 to {max_time}");
+            ApiError::new(ErrorCode::InvalidRequest, message)
+        })
     }
 
     /// Runs `operation` as a task, so that a client that disconnects does not interrupt it.
     async fn run_operation(self: &Arc<Self>, email: &str, operation: Operation) -> Result<Outcome, ApiError> {
         let name = parse_address(email)
             .map_err(|cause| ApiError::new(ErrorCode::InvalidRequest, format!("email: {cause}")))?;
-        let permit = self.permits.clone().try_acquire_owned();
+        let is_lapse = matches!(operation, Operation::SetStatus(Status::Lapsed, _));
+        let permit = if is_lapse { &self.lapse_permits } else { &self.other_permits }.clone().try_acquire_owned();
         let permit = permit.map_err(|_| ApiError::new(ErrorCode::Overloaded, "the service is busy, or is stopping"))?;
         let service = self.clone();
         let task = tokio::spawn(tokio::time::timeout(REQUEST_TIMEOUT, async move {
-            let (_permit, member) = (permit, service.members.get_member(&name)?);
-            let outcome: Result<_, AdminError> = match operation {
-                Operation::SetStatus(status, time) => member.set_status(status, time).await,
-                Operation::GetLink => member.reconcile_tickets(0).await,
-                Operation::ReplaceLink(time) => member.reconcile_tickets(time).await,
-            };
-            outcome
+            let _permit = permit;
+            service.members.get_member(&name)?.run_operation(operation).await
         }));
         match task.await {
             Ok(Ok(outcome)) => Ok(outcome?),
@@ -117,7 +141,10 @@ impl Service {
                 return Err(ApiError::new(ErrorCode::UnknownMember, "the address has never been active"));
             }
             Outcome::Lapsed => {
-                return Err(ApiError::new(ErrorCode::MemberLapsed, "the member has lapsed or was removed"));
+                return Err(ApiError::new(
+                    ErrorCode::MemberLapsed,
+                    "the member has lapsed, was removed or has expired",
+                ));
             }
             Outcome::Active(ticket) => ticket,
         };
@@ -128,12 +155,6 @@ impl Service {
             expiry,
         }))
     }
-}
-
-enum Operation {
-    SetStatus(Status, EventTime),
-    GetLink,
-    ReplaceLink(EventTime),
 }
 
 /// The JSON body of a request with a valid token.
@@ -149,14 +170,6 @@ impl<T: DeserializeOwned> FromRequest<Arc<Service>> for Authorized<T> {
             body.map_err(|_| ApiError::new(ErrorCode::RequestTimeout, "the body did not arrive in time"))??;
         Ok(Self(body))
     }
-}
-
-fn check_event_time(event_time: u64) -> Result<EventTime, ApiError> {
-    let max_time = get_now().wall.0 + MAX_EVENT_LEAD_S;
-    event_time.try_into().ok().filter(|_| (1..=max_time).contains(&event_time)).ok_or_else(|| {
-        let message = format!("event_time is {event_time}, but must be a Unix time in seconds, from 1 to {max_time}");
-        ApiError::new(ErrorCode::InvalidRequest, message)
-    })
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -210,7 +223,7 @@ async fn set_status(
     State(service): State<Arc<Service>>,
     Authorized(request): Authorized<StatusRequest>,
 ) -> Result<Json<StatusResponse>, ApiError> {
-    let operation = Operation::SetStatus(request.status, check_event_time(request.event_time)?);
+    let operation = Operation::SetStatus(request.status, service.check_event_time(request.event_time).await?);
     let is_active = matches!(service.run_operation(&request.email, operation).await?, Outcome::Active(_));
     Ok(Json(StatusResponse { status: if is_active { Status::Active } else { Status::Lapsed } }))
 }
@@ -236,7 +249,7 @@ async fn replace_link(
     State(service): State<Arc<Service>>,
     Authorized(request): Authorized<ReplacementRequest>,
 ) -> Result<Json<LinkResponse>, ApiError> {
-    let operation = Operation::ReplaceLink(check_event_time(request.event_time)?);
+    let operation = Operation::ReplaceLink(service.check_event_time(request.event_time).await?);
     service.create_link_response(service.run_operation(&request.email, operation).await?)
 }
 

@@ -5,7 +5,7 @@ use axum::extract::rejection::JsonRejection;
 use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
-use blindrelay_client::admin::{AdminError, RequestError, RosterRefusal};
+use blindrelay_client::admin::AdminError;
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -19,7 +19,7 @@ pub enum ErrorCode {
     InvalidRequest,
     /// The bearer token is missing or unknown.
     Unauthorized,
-    /// The member has lapsed, or an administrator has removed the member.
+    /// The member has lapsed, was removed by an administrator, or has no event and only expired tickets.
     MemberLapsed,
     /// The roster has no record of the member.
     UnknownMember,
@@ -87,7 +87,7 @@ impl From<AdminError> for ApiError {
     fn from(error: AdminError) -> Self {
         let code = match error {
             AdminError::Untrusted(_) | AdminError::ExpiryTooLate { .. } => ErrorCode::CredentialRefused,
-            AdminError::Unconfirmed(RequestError::Refused(RosterRefusal::Full)) => ErrorCode::RosterFull,
+            _ if error.is_roster_full() => ErrorCode::RosterFull,
             AdminError::RemovedInFuture { .. } | AdminError::ClockMismatch => ErrorCode::ClockMismatch,
             _ => ErrorCode::Unconfirmed,
         };

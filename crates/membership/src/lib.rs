@@ -4,7 +4,11 @@
 
 mod api;
 mod error;
+mod legacy;
 mod members;
+#[cfg(test)]
+mod model;
+mod planner;
 mod record;
 mod server;
 mod tokens;
@@ -12,6 +16,7 @@ mod tokens;
 pub use self::api::Service;
 pub use self::error::{ApiError, ErrorCode};
 pub use self::members::{Member, Members, Outcome};
+pub use self::planner::Operation;
 pub use self::record::{EventTime, Status};
 pub use self::server::serve_connections;
 pub use self::tokens::{TokenError, Tokens};

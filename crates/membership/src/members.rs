@@ -1,28 +1,24 @@
-//! Records events in the roster, and makes a member's tickets match the newest.
-//!
-//! A lapse is recorded before its removal, and a ticket is returned only if the events are unchanged after its issue.
-//! So no link outlives a confirmed lapse, whatever the timing. A removal also takes a short lease, which later requests wait
-//! for, so that a delayed one does not void the link of a newer activation.
+//! Carries out the steps of a [`Planner`] at the roster.
 
-use std::time::{Duration, SystemTime};
+use std::collections::BTreeMap;
 
-use blindrelay_client::admin::{Admin, AdminError, Subscriber, SubscriberState};
-use blindrelay_net::get_now;
+use blindrelay_client::admin::MemberField::{
+    self, Activation, AppliedLapse, ExpirySerial, GapSerial, InvertedStartTime, Replacement,
+};
+use blindrelay_client::admin::{Admin, AdminError, Register, SubscriberState};
 use blindrelay_proto::{Serial, StreamId, SubscriberId, TicketFile, UnixTime};
 use blindrelay_roster::register::get_clock_serial;
-use blindrelay_roster::tables::Table;
+use futures_util::future::try_join_all;
 
-use crate::record::{EventTime, Events, Field, Record, Status};
-
-/// A lease ends at a whole second, so it lasts for this long or up to 1 s less.
-const LEASE_DURATION_S: u32 = 2;
+use crate::planner::{Decision, Operation, Planner, Step};
+use crate::record::{Entry, Record, Status};
 
 /// What follows from a member's newest event.
 #[derive(Debug)]
 pub enum Outcome {
     /// The roster has no record of the member.
     Unknown,
-    /// Every link is void.
+    /// The member has lapsed or was removed, or has no event and only expired tickets.
     Lapsed,
     /// The member's ticket.
     Active(Box<TicketFile>),
@@ -51,9 +47,20 @@ impl Members {
         let id = self.admin.list_pseudonyms(name)?[0];
         Ok(Member { admin: &self.admin, channel: self.channel, ticket_expiry: self.ticket_expiry, name, id })
     }
+
+    /// Reads from a roster majority, and records the time of the service's first start unless the roster has it.
+    pub async fn check_roster(&self) -> Result<(), AdminError> {
+        let (table, key) =
+            (InvertedStartTime.get_table(self.channel), InvertedStartTime.get_key(SubscriberId([0; 16])));
+        if self.admin.read_registers(table, vec![key]).await?[0] != Register::default() {
+            return Ok(());
+        }
+        let (_, register) = InvertedStartTime.create_entry(u32::MAX - get_clock_time(&self.admin).await?);
+        ignore_full_roster(self.admin.write_registers(table, vec![(key, register)]).await)
+    }
 }
 
-/// Each operation returns once a roster majority has its effect. After an error it may have any part of it.
+/// One member of a channel.
 pub struct Member<'a> {
     admin: &'a Admin,
     channel: StreamId,
@@ -63,113 +70,158 @@ pub struct Member<'a> {
 }
 
 impl Member<'_> {
-    /// Records an event of `time`, and makes the tickets match the newest.
-    pub async fn set_status(&self, status: Status, time: EventTime) -> Result<Outcome, AdminError> {
-        let field = if status == Status::Active { Field::Activation } else { Field::Lapse };
-        self.raise_fields(&[(field, time)]).await?;
-        self.reconcile_tickets(0).await
-    }
-
-    /// Completes what interrupted requests have left, and unless a replacement of `replacement_time` or later is recorded,
-    /// voids the tickets of an active member first.
-    pub async fn reconcile_tickets(&self, replacement_time: EventTime) -> Result<Outcome, AdminError> {
-        let (mut ended_lease, mut was_skipped, mut has_issued) = (0, false, false);
+    /// Returns once a roster majority has the effect of `operation`. After an error it may have any part of it.
+    pub async fn run_operation(&self, operation: Operation) -> Result<Outcome, AdminError> {
+        let (mut record, link_serial) =
+            tokio::try_join!(self.read_record(false), self.admin.read_link_serial(self.channel, self.id))?;
+        let clock_time = get_clock_time(self.admin).await?;
+        let mut planner = Planner::new(operation, clock_time);
+        let (mut ticket_expiry, mut has_removed_aliases) = (None, false);
         loop {
-            let record = self.read_record().await?;
-            let events = record.events;
-            match record.get_status() {
-                None => return Ok(Outcome::Unknown),
-                // An issue of this request may have readmitted the subscriber after the lapse was applied.
-                Some(Status::Lapsed) if record.is_void() || !(record.requires_removal() || has_issued) => {
-                    if events.applied_lapse_time < events.lapse_time {
-                        self.raise_fields(&[(Field::AppliedLapse, events.lapse_time)]).await?;
+            record = self.take_snapshot(record).await?;
+            let view = self.apply_alias_removal(record).await?;
+            let has_only_tickets = view.get_value(Activation) == 0 && !matches!(operation, Operation::SetStatus(..));
+            if has_only_tickets && ticket_expiry.is_none() && view.get_status(clock_time) == Some(Status::Active) {
+                ticket_expiry = Some(self.read_ticket_expiry(&view, operation, clock_time).await?);
+            }
+            let max_expiry = ticket_expiry.flatten().filter(|_| has_only_tickets);
+            if max_expiry.is_some_and(|expiry| expiry.0 <= clock_time.into()) {
+                return Ok(Outcome::Lapsed);
+            }
+            let Step { writes, decision } = planner.plan_step(&view);
+            let write_step = async {
+                if !has_removed_aliases && voids_aliases(&view, &writes) {
+                    self.admin.remove_aliases(self.channel, self.name, Serial(clock_time)).await?;
+                    has_removed_aliases = true;
+                }
+                self.write_entries(&writes).await
+            };
+            let record_link = async {
+                let Some(Decision::Active(serial)) = decision else { return Ok(()) };
+                if serial <= link_serial || max_expiry.is_some() {
+                    return Ok(());
+                }
+                ignore_full_roster(self.admin.record_link(self.channel, self.id, serial, self.ticket_expiry).await)
+            };
+            match (tokio::try_join!(write_step, record_link), operation) {
+                (Err(error), Operation::SetStatus(Status::Lapsed, time))
+                    if error.is_roster_full() && time >= view.get_value(Activation) =>
+                {
+                    return self.remove_without_room(&view, clock_time).await;
+                }
+                (result, _) => result?,
+            };
+            record.merge_entries(writes.iter().copied());
+            match decision {
+                None => {}
+                Some(Decision::Unknown) => return Ok(Outcome::Unknown),
+                Some(Decision::Lapsed) => {
+                    if !writes.is_empty() {
+                        self.admin.wait_for_removal_serial(record.get_subscriber().revoked_serial).await?;
                     }
                     return Ok(Outcome::Lapsed);
                 }
-                // The removal will count as the service's own, so the time of an external one is recorded first.
-                Some(Status::Lapsed) if record.get_lapse_time() > events.lapse_time => {
-                    self.raise_fields(&[(Field::Lapse, record.get_lapse_time())]).await?;
-                }
-                Some(Status::Lapsed) => self.remove_tickets(events, (Field::AppliedLapse, events.lapse_time)).await?,
-                Some(Status::Active) if replacement_time > events.replacement_time => {
-                    self.remove_tickets(events, (Field::Replacement, replacement_time)).await?;
-                }
-                Some(Status::Active) if events.lease_end > ended_lease.max(get_time_s()) => {
-                    wait_for_lease(events.lease_end).await;
-                    ended_lease = events.lease_end;
-                }
-                Some(Status::Active) => {
-                    // The release 0.1.0 may have stored a removal under another spelling only.
-                    let has_removed_alias = was_skipped && record.register.state == SubscriberState::Absent;
-                    let ticket = self.issue_ticket(record.requires_readmission() || has_removed_alias).await?;
-                    (was_skipped, has_issued) = (ticket.is_none(), has_issued || ticket.is_some());
-                    let is_early = events.activation_time > get_time_s().max(events.early_activation_time);
-                    if ticket.is_some() && is_early {
-                        self.raise_fields(&[(Field::EarlyActivation, events.activation_time)]).await?;
-                    } else if let Some(ticket) = ticket
-                        && self.read_events().await? == events
-                    {
-                        return Ok(Outcome::Active(Box::new(ticket)));
-                    }
+                Some(Decision::Active(serial)) => {
+                    let gap_serial = Serial(record.get_value(GapSerial));
+                    let expiry = max_expiry.map_or(self.ticket_expiry, |expiry| expiry.min(self.ticket_expiry));
+                    let ticket = self.admin.sign_ticket(self.channel, self.id, serial, gap_serial, expiry).await?;
+                    return Ok(Outcome::Active(Box::new(ticket)));
                 }
             }
         }
     }
 
-    /// Removes the subscriber and records `completion`, unless an event has followed `events`.
-    async fn remove_tickets(&self, events: Events, completion: (Field, EventTime)) -> Result<(), AdminError> {
-        // However late the removal is, its serial is within the lease, so no request takes it for an administrator's.
-        let serial = self.admin.read_removal_serial().await?;
-        self.raise_fields(&[(Field::LeaseEnd, serial.0 + LEASE_DURATION_S)]).await?;
-        if (Events { lease_end: events.lease_end, ..self.read_events().await? }) != events {
-            return Ok(());
+    /// Removes the member as a command does, which needs no new entry, and counts as a lapse at the present time.
+    async fn remove_without_room(&self, record: &Record, clock_time: u32) -> Result<Outcome, AdminError> {
+        if !record.is_void() || record.find_removal(clock_time).is_none() {
+            self.admin.remove_subscribers(self.channel, &[self.name]).await?;
         }
-        let ids = self.admin.list_pseudonyms(self.name)?;
-        let registers = self.admin.remove_pseudonyms_as_of(self.channel, &ids, serial).await?;
-        self.raise_fields(&[(Field::OwnSerial, registers[&self.id].revoked_serial.0), completion]).await
+        Ok(Outcome::Lapsed)
     }
 
-    /// Returns `None` if the subscriber is removed, and `is_readmission` is false.
-    async fn issue_ticket(&self, is_readmission: bool) -> Result<Option<TicketFile>, AdminError> {
-        let subscribers = [Subscriber { name: self.name.to_owned(), public_key: None }];
-        let mut issued =
-            self.admin.create_tickets(self.channel, &subscribers, self.ticket_expiry, is_readmission).await?;
-        self.admin.confirm_renewals(self.channel, &issued.renewals, self.ticket_expiry).await?;
-        Ok(issued.tickets.pop().flatten())
-    }
-
-    async fn raise_fields(&self, values: &[(Field, u32)]) -> Result<(), AdminError> {
-        let entries = values.iter().map(|(field, value)| (field.get_key(self.id), field.create_register(*value)));
-        self.admin.restore_registers(Table::MemberEvents.get_id(self.channel), Serial(0), entries.collect()).await
-    }
-
-    async fn read_events(&self) -> Result<Events, AdminError> {
-        let keys = Field::ALL.map(|field| field.get_key(self.id)).into();
-        Ok(Events::from_registers(&self.admin.read_registers(Table::MemberEvents.get_id(self.channel), keys).await?))
-    }
-
-    /// A removal writes the lease, the bound and the register in that order, so they are read in the reverse one.
-    async fn read_record(&self) -> Result<Record, AdminError> {
-        let read_register =
-            async |channel| Ok::<_, AdminError>(self.admin.read_registers(channel, vec![self.id]).await?[0]);
-        let (mut events, gap_serial) = tokio::try_join!(self.read_events(), self.admin.read_gap_serial())?;
-        loop {
-            let register = read_register(self.channel).await?;
-            let removal_bound = read_register(Table::RemovalBounds.get_id(self.channel)).await?.revoked_serial;
-            if std::mem::replace(&mut events, self.read_events().await?) == events {
-                return Ok(Record { events, register, removal_bound, gap_serial });
-            }
+    /// Returns the latest recorded expiry of the administrators' tickets. A replacement keeps that limit for the new serial.
+    async fn read_ticket_expiry(
+        &self,
+        record: &Record,
+        operation: Operation,
+        clock_time: u32,
+    ) -> Result<Option<UnixTime>, AdminError> {
+        let next_serial = record.get_subscriber().get_next_serial();
+        let keys = [next_serial, Serial(record.get_value(ExpirySerial))].map(|serial| (self.id, serial));
+        let expiries = self.admin.read_ticket_expiries(self.channel, &keys).await?;
+        if matches!(operation, Operation::ReplaceLink(_)) && expiries[0] > Some(UnixTime(clock_time.into())) {
+            self.write_entries(&[ExpirySerial.create_entry(next_serial.0)]).await?;
         }
+        Ok(expiries[0].or(expiries[1]))
+    }
+
+    /// The release 0.1.0 may have stored a removal under another spelling only.
+    async fn apply_alias_removal(&self, mut record: Record) -> Result<Record, AdminError> {
+        if record.get_subscriber().state == SubscriberState::Absent
+            && record.get_value(GapSerial) > 0
+            && self.admin.list_pseudonyms(self.name)?.len() > 1
+            && self.admin.read_states(self.channel, &[self.name]).await?[0].requires_readmission()
+        {
+            let register = Register { revoked_serial: Serial(0), state: SubscriberState::Unknown };
+            record.merge_entries([(MemberField::Subscriber, register)]);
+        }
+        Ok(record)
+    }
+
+    /// Returns the values that the registers had at one instant of this call. They must already have reached `known`.
+    ///
+    /// Registers only rise. So if a read that starts later finds the same values, they all had them at its start.
+    async fn take_snapshot(&self, mut known: Record) -> Result<Record, AdminError> {
+        while self.read_record(true).await? != known {
+            known = self.read_record(false).await?;
+        }
+        Ok(known)
+    }
+
+    async fn read_record(&self, is_peek: bool) -> Result<Record, AdminError> {
+        let read_table = async |(table, fields): (StreamId, Vec<MemberField>)| {
+            let keys = fields.iter().map(|field| field.get_key(self.id)).collect();
+            let registers = match is_peek {
+                true => self.admin.peek_registers(table, keys).await?,
+                false => self.admin.read_registers(table, keys).await?,
+            };
+            Ok::<_, AdminError>(fields.into_iter().zip(registers))
+        };
+        let tables = self.group_by_table(MemberField::ALL.map(|field| (field, field)));
+        let mut record = Record::default();
+        record.merge_entries(try_join_all(tables.into_iter().map(read_table)).await?.into_iter().flatten());
+        Ok(record)
+    }
+
+    /// The fields of one table share a batch, for which a full roster has room in whole or not at all.
+    async fn write_entries(&self, entries: &[Entry]) -> Result<(), AdminError> {
+        let keyed = entries.iter().map(|&(field, register)| (field, (field.get_key(self.id), register)));
+        let writes = self.group_by_table(keyed).into_iter();
+        try_join_all(writes.map(|(table, entries)| self.admin.write_registers(table, entries))).await.map(drop)
+    }
+
+    fn group_by_table<T>(&self, items: impl IntoIterator<Item = (MemberField, T)>) -> BTreeMap<StreamId, Vec<T>> {
+        let mut tables = BTreeMap::<_, Vec<_>>::new();
+        items.into_iter().for_each(|(field, item)| tables.entry(field.get_table(self.channel)).or_default().push(item));
+        tables
     }
 }
 
-fn get_time_s() -> u32 {
-    get_clock_serial(get_now().wall).0
+/// Returns whether the tickets of 0.1.0 under other spellings must be void before `writes`. A roster that has such tickets has a gap serial.
+fn voids_aliases(record: &Record, writes: &[Entry]) -> bool {
+    let voids_tickets = |(field, register): &Entry| match field {
+        MemberField::Subscriber => register.revoked_serial > record.get_subscriber().revoked_serial,
+        field => matches!(field, AppliedLapse | Replacement),
+    };
+    record.get_value(GapSerial) > 0 && writes.iter().any(voids_tickets)
 }
 
-/// The wait is bounded, because the lease may be from a host whose clock is ahead.
-async fn wait_for_lease(lease_end: u32) {
-    let end_time = SystemTime::UNIX_EPOCH + Duration::from_secs(lease_end.into());
-    let remaining = end_time.duration_since(SystemTime::now()).unwrap_or_default();
-    tokio::time::sleep(remaining.min(Duration::from_secs(LEASE_DURATION_S.into()))).await;
+/// An earlier read must have supplied the times of the roster's nodes.
+async fn get_clock_time(admin: &Admin) -> Result<u32, AdminError> {
+    Ok(get_clock_serial(admin.get_roster_time().await?).0)
+}
+
+/// For a write that no request needs.
+fn ignore_full_roster(result: Result<(), AdminError>) -> Result<(), AdminError> {
+    result.or_else(|error| if error.is_roster_full() { Ok(()) } else { Err(error) })
 }

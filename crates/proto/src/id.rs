@@ -48,6 +48,10 @@ impl SubscriberId {
         self
     }
 
+    /// No subscriber has this ID. A feed revokes under it the serials of all membership services' tickets from before an
+    /// accepted data loss, since the roster may have lost their lapses.
+    pub const LOST_LINKS: Self = Self(*b"blindrelay links");
+
     /// Returns whether this is a result of [`get_suspension_key`](Self::get_suspension_key), and so no subscriber.
     pub fn is_suspension_key(&self) -> bool {
         self.0.ends_with(SUSPENSION_KEY_SUFFIX)

@@ -225,6 +225,12 @@ impl AdminNode {
         self.start_request(now, Kind::Read, channel, subscribers)
     }
 
+    /// Like [`start_read`](Self::start_read), in one round. A result may be on a minority only, so use it only to check that
+    /// registers still have values that are known to be stored.
+    pub fn start_peek(&mut self, now: Now, channel: StreamId, subscribers: Vec<SubscriberId>) -> RequestId {
+        self.start_request(now, Kind::Peek, channel, subscribers)
+    }
+
     /// Raises registers to at least the values in `entries`. Ends like [`start_read`](Self::start_read).
     pub fn start_merge(&mut self, now: Now, channel: StreamId, entries: Vec<Entry>) -> RequestId {
         let request = self.allocate_request_id();
@@ -299,7 +305,7 @@ impl AdminNode {
                     AdminEvent::Issued { request, issuances: registers.into_iter().map(create_issuance).collect() }
                 }
                 Ok((Kind::Removal, registers)) => AdminEvent::Removed { request, registers },
-                Ok((Kind::Read | Kind::Write, registers)) => AdminEvent::Read { request, registers },
+                Ok((Kind::Read | Kind::Peek | Kind::Write, registers)) => AdminEvent::Read { request, registers },
                 Err(error) => AdminEvent::Failed { request, error },
             })
         })

@@ -373,7 +373,12 @@ impl RosterNode {
             Principal::Client(credential) => Some(credential.get_unverified().role),
             Principal::Node(_) => None,
         };
-        let can_read = |id| matches!(&session.principal, Principal::Client(credential) if tables::can_read(credential.get_unverified(), id));
+        let can_read = |id| match &session.principal {
+            Principal::Client(credential) => {
+                tables::can_read(credential.get_unverified(), id, |table| self.replica.iterate_keys(table))
+            }
+            Principal::Node(_) => false,
+        };
         let reply = match (request, role) {
             (Request::Manifests(update), _) => {
                 self.handle_manifest_update(now, link, update);
@@ -553,6 +558,12 @@ impl RosterNode {
         let result = match self.trust().verify(batch, now.wall) {
             Ok(_) if matches!(update, Update::Incarnation(own) | Update::Completion(own) | Update::TestDataCompletion(own) if own.number > max_number) => {
                 Err(Refusal::Untrusted(TrustError::Unauthorized))
+            }
+            Ok(_)
+                if tables::list_membership_scope(batch.credential.get_unverified())
+                    .is_some_and(|scope| self.replica.exceeds_quota(scope, channel, update)) =>
+            {
+                Err(Refusal::Full)
             }
             Ok(_) if !needs_acknowledgement => {
                 self.replica.merge_update(*channel, update).ok_or(DropReason::Recovering)?

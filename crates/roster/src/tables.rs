@@ -7,6 +7,9 @@ use blindrelay_proto::{Credential, Role, StreamId, SubscriberId, VerifyingKey};
 
 use crate::register::METADATA_CHANNEL;
 
+/// The most issuers of a channel whose renewals a membership credential can read.
+const MAX_ISSUER_COUNT: usize = 1024;
+
 /// One table of a channel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Table {
@@ -14,7 +17,8 @@ pub enum Table {
     GapIssues,
     /// For each subscriber, the highest gap serial that a readmission took.
     GapReadmissions,
-    /// For each subscriber, the highest serial that a removal has taken from the Unix time.
+    /// For each subscriber, the record of the latest removal by an administrator, and the serials that the membership
+    /// service has announced.
     RemovalBounds,
     /// The set of alias IDs, and of their links: the first halves of a canonical ID and of an alias.
     Aliases,
@@ -47,21 +51,34 @@ impl Table {
     }
 }
 
-/// Returns whether the holder of `credential` may raise the registers of `id`, which is a channel or a table.
-pub(crate) fn can_write(credential: &Credential, id: StreamId) -> bool {
+/// Returns the channel and the tables that the holder of `credential` may write, if it is a membership credential.
+pub(crate) fn list_membership_scope(credential: &Credential) -> Option<impl Iterator<Item = StreamId> + use<>> {
     use Table::{Aliases, GapIssues, GapReadmissions, Issuers, MemberEvents, RemovalBounds, Renewals};
-    let Role::Membership(channel) = credential.role else { return credential.role == Role::Administrator };
+    let Role::Membership(channel) = credential.role else { return None };
     let renewals = Renewals(get_issuer_id(&credential.identity.signing));
     let tables = [MemberEvents, RemovalBounds, renewals, Issuers, Aliases, GapIssues, GapReadmissions];
-    id == channel || tables.iter().any(|table| table.get_id(channel) == id)
+    Some(std::iter::once(channel).chain(tables.into_iter().map(move |table| table.get_id(channel))))
 }
 
-/// Returns whether the holder of `credential` may read and list the registers of `id`.
+/// Returns whether the holder of `credential` may raise the registers of `id`, which is a channel or a table.
+pub(crate) fn can_write(credential: &Credential, id: StreamId) -> bool {
+    credential.role == Role::Administrator
+        || list_membership_scope(credential).is_some_and(|mut scope| scope.any(|writable| writable == id))
+}
+
+/// Returns whether the holder of `credential` may read and list the registers of `id`. `list_keys` returns the keys of a table.
 #[cfg_attr(not(feature = "server"), expect(dead_code, reason = "only a node receives requests"))]
-pub(crate) fn can_read(credential: &Credential, id: StreamId) -> bool {
+pub(crate) fn can_read<I: Iterator<Item = SubscriberId>>(
+    credential: &Credential,
+    id: StreamId,
+    list_keys: impl FnOnce(StreamId) -> I,
+) -> bool {
     match credential.role {
         Role::Monitor => true,
+        _ if can_write(credential, id) => true,
         Role::Membership(_) if id == METADATA_CHANNEL => true,
-        _ => can_write(credential, id),
+        Role::Membership(channel) => (list_keys(Table::Issuers.get_id(channel)).take(MAX_ISSUER_COUNT))
+            .any(|issuer| Table::Renewals(issuer).get_id(channel) == id),
+        _ => false,
     }
 }

@@ -158,7 +158,7 @@ async fn report_health(
 ) -> Result<()> {
     let (admin, mut health) = (service.members.admin(), Health::Starting);
     loop {
-        let roster_health = match admin.read_gap_serial().await {
+        let roster_health = match service.members.check_roster().await {
             Ok(_) if !service.has_tokens() => Health::NoTokens,
             Ok(_) => Health::Serving,
             Err(error @ AdminError::Untrusted(_)) => return Err(error.into()),

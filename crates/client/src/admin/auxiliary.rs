@@ -7,13 +7,17 @@ use blindrelay_proto::id::{hash_parts, truncate};
 use blindrelay_proto::{Serial, StreamId, SubscriberId, Trust, UnixTime, VerifyingKey};
 use blindrelay_roster::tables::{Table, get_issuer_id};
 use blindrelay_roster::{Register, SubscriberState};
+use futures_util::future::try_join_all;
 
 use super::AdminError;
 use super::roster::RosterClient;
 
-/// A member of every set that is not empty. Reading it saves the listing of an empty set, which scans a node's log.
+/// A member of every set that is not empty. Reading it is faster than the listing of an empty set.
 const SENTINEL: SubscriberId = SubscriberId([0; 16]);
 const HALF_ID_LENGTH: usize = 8;
+
+/// An ID in [`Table::Issuers`], and the expiry of its links.
+type Issuer = (SubscriberId, UnixTime);
 
 /// What the roster records about the tickets of one subscriber.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -29,7 +33,15 @@ fn get_renewal_key(&(id, next_serial): &(SubscriberId, Serial)) -> SubscriberId 
     SubscriberId(truncate(&hash_parts("blindrelay renewal", &[&id.0, &next_serial.0.to_be_bytes()])))
 }
 
-pub(super) fn create_value(number: u32) -> Register {
+fn get_link_key(id: SubscriberId) -> SubscriberId {
+    SubscriberId(truncate(&hash_parts("blindrelay link serial", &[&id.0])))
+}
+
+fn create_expiry_value(expiry: UnixTime) -> Register {
+    create_value(expiry.0.try_into().unwrap_or(u32::MAX))
+}
+
+fn create_value(number: u32) -> Register {
     Register { revoked_serial: Serial(number), state: SubscriberState::Active }
 }
 
@@ -137,13 +149,53 @@ impl RosterClient {
             return Ok(());
         }
         let issuer = get_issuer_id(issuer);
-        let mut value = create_value(expiry.0.try_into().unwrap_or(u32::MAX));
+        let mut value = create_expiry_value(expiry);
         if !is_delivered {
             self.extend_set(timeout, Table::Issuers.get_id(channel), [issuer].into()).await?;
             value.state = SubscriberState::Unknown;
         }
         let entries = subscribers.iter().map(|subscriber| (get_renewal_key(subscriber), value)).collect();
         self.merge_registers(timeout, Table::Renewals(issuer).get_id(channel), entries).await
+    }
+
+    /// Records that `issuer`, whose tickets all have `expiry`, gives one with `serial` to `id`.
+    pub async fn record_link(
+        &self,
+        timeout: Duration,
+        channel: StreamId,
+        issuer: &VerifyingKey,
+        (id, serial): (SubscriberId, Serial),
+        expiry: UnixTime,
+    ) -> Result<(), AdminError> {
+        let issuer = get_issuer_id(issuer);
+        let issuer_entries = vec![(SENTINEL, create_value(0)), (issuer, create_expiry_value(expiry))];
+        let link_entries = vec![(get_link_key(id), create_value(serial.0))];
+        tokio::try_join!(
+            self.write_registers(timeout, Table::Issuers.get_id(channel), issuer_entries),
+            self.write_registers(timeout, Table::Renewals(issuer).get_id(channel), link_entries)
+        )
+        .map(drop)
+    }
+
+    pub async fn read_link_serial(
+        &self,
+        timeout: Duration,
+        channel: StreamId,
+        issuer: &VerifyingKey,
+        id: SubscriberId,
+    ) -> Result<Serial, AdminError> {
+        let table = Table::Renewals(get_issuer_id(issuer)).get_id(channel);
+        Ok(self.read_registers(timeout, table, vec![get_link_key(id)]).await?[0].revoked_serial)
+    }
+
+    /// Returns the issuers of `channel`, each with the expiry of its links, or with 0 if it has recorded none.
+    pub async fn list_issuers(&self, timeout: Duration, channel: StreamId) -> Result<Vec<Issuer>, AdminError> {
+        let table = Table::Issuers.get_id(channel);
+        let mut ids = self.list_candidates(timeout, table).await?;
+        ids.retain(|id| *id != SENTINEL);
+        // This read also puts each issuer on a majority, where it lets a membership credential read that issuer's table.
+        let values = self.read_registers(timeout, table, ids.clone()).await?;
+        Ok(ids.into_iter().zip(values).map(|(id, value)| (id, UnixTime(value.revoked_serial.0.into()))).collect())
     }
 
     /// Returns the renewals of each of `subscribers`, among the issuers that `trust` does not revoke.
@@ -155,12 +207,32 @@ impl RosterClient {
         subscribers: &[(SubscriberId, Serial)],
     ) -> Result<Vec<Renewal>, AdminError> {
         let revoked_issuers: BTreeSet<_> = trust.list_revoked_keys().map(get_issuer_id).collect();
-        let mut issuers = self.read_set(timeout, Table::Issuers.get_id(channel)).await?;
-        issuers.retain(|issuer| !revoked_issuers.contains(issuer));
-        let mut renewals = vec![Renewal::default(); subscribers.len()];
-        for issuer in issuers {
-            let keys = subscribers.iter().map(get_renewal_key).collect();
+        let mut issuers = self.list_issuers(timeout, channel).await?;
+        issuers.retain(|(issuer, _)| !revoked_issuers.contains(issuer));
+        let mut renewals = self.read_issuer_renewals(timeout, channel, &issuers, subscribers).await?;
+        for (issuer, link_expiry) in issuers.into_iter().filter(|(_, link_expiry)| link_expiry.0 > 0) {
+            let keys = subscribers.iter().map(|(id, _)| get_link_key(*id)).collect();
             let values = self.read_registers(timeout, Table::Renewals(issuer).get_id(channel), keys).await?;
+            for ((renewal, (_, next_serial)), value) in renewals.iter_mut().zip(subscribers).zip(values) {
+                renewal.expiry = renewal.expiry.max((value.revoked_serial >= *next_serial).then_some(link_expiry));
+            }
+        }
+        Ok(renewals)
+    }
+
+    /// Returns what `issuers` have recorded about each of `subscribers` with [`record_renewals`](Self::record_renewals).
+    pub async fn read_issuer_renewals(
+        &self,
+        timeout: Duration,
+        channel: StreamId,
+        issuers: &[Issuer],
+        subscribers: &[(SubscriberId, Serial)],
+    ) -> Result<Vec<Renewal>, AdminError> {
+        let keys: Vec<_> = subscribers.iter().map(get_renewal_key).collect();
+        let read_table =
+            |(issuer, _): &Issuer| self.read_registers(timeout, Table::Renewals(*issuer).get_id(channel), keys.clone());
+        let mut renewals = vec![Renewal::default(); subscribers.len()];
+        for values in try_join_all(issuers.iter().map(read_table)).await? {
             for (renewal, value) in renewals.iter_mut().zip(values).filter(|(_, value)| *value != Register::default()) {
                 let is_delivered = value.state == SubscriberState::Active;
                 let expiry = if is_delivered { &mut renewal.expiry } else { &mut renewal.unconfirmed_expiry };

@@ -6,8 +6,11 @@
 mod aliases;
 mod auxiliary;
 mod channel;
+mod member_fields;
+mod member_links;
 mod registers;
 mod relay_probe;
+mod removal_records;
 mod roster;
 mod subscribers;
 mod suspensions;
@@ -44,8 +47,10 @@ pub use self::channel::standing::Standing;
 pub use self::channel::store::{ListStore, StoredList, UpdateOptions};
 pub use self::channel::sync_plan::{SyncChanges, SyncPlan, SyncPolicy, plan_sync};
 pub use self::channel::validity::{EntryState, ListedState};
+pub use self::member_fields::MemberField;
 pub use self::relay_probe::RelayReport;
 use self::relay_probe::{ProbeConfig, ProbeKind, RelayProbe};
+pub use self::removal_records::{RemovalRecord, get_removal_time, is_removal_overridden};
 use self::roster::RosterClient;
 pub use self::roster::{Holders, combine_states};
 pub use self::subscribers::IssuedTickets;
@@ -95,6 +100,13 @@ pub enum AdminError {
     /// The client could not start, or has ended.
     #[error(transparent)]
     Client(#[from] Error),
+}
+
+impl AdminError {
+    /// Returns whether the roster has no room for a new entry.
+    pub fn is_roster_full(&self) -> bool {
+        matches!(self, Self::Unconfirmed(RequestError::Refused(RosterRefusal::Full)))
+    }
 }
 
 impl From<RequestError> for AdminError {

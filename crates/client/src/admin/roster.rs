@@ -113,7 +113,7 @@ impl RosterClient {
     }
 
     /// Returns this host's time since the Unix epoch, corrected by the nodes' answers to earlier reads.
-    async fn get_corrected_time(&self) -> Result<Duration, Error> {
+    pub async fn get_corrected_time(&self) -> Result<Duration, Error> {
         let get_times = |dispatcher: &mut Dispatcher, now: Now| (now.wall, dispatcher.node.get_corrected_time(now));
         let (own_time, corrected_time) = self.0.call(get_times).await?;
         let precise_time = SystemTime::UNIX_EPOCH.elapsed().ok().filter(|_| corrected_time == own_time);
@@ -190,8 +190,11 @@ impl RosterClient {
         let registers = self.read_registers(timeout, channel, ids).await?;
         let removed = registers.into_iter().filter(|register| register.state.requires_readmission());
         let Some(serial) = removed.map(Register::get_next_serial).max() else { return Ok(()) };
-        // Every removal covers the gap serial, whatever the time.
-        let gap_serial = self.read_gap_serial(timeout).await?;
+        self.check_ticket_serial(serial, self.read_gap_serial(timeout).await?).await
+    }
+
+    /// Fails if `serial` is too far in the future to wait for. Every removal covers `gap_serial`, whatever the time.
+    pub async fn check_ticket_serial(&self, serial: Serial, gap_serial: Serial) -> Result<(), AdminError> {
         let time_s = self.get_corrected_time().await?.as_secs();
         if u64::from(serial.0) > time_s.max(gap_serial.0.into()) + MAX_SERIAL_LEAD.as_secs() {
             return Err(AdminError::RemovedInFuture { lead: Duration::from_secs(u64::from(serial.0) - time_s) });
@@ -221,8 +224,7 @@ impl RosterClient {
         let renewed_ids = self.update_gap_readmissions(timeout, channel, gap_serial, readmitted, once_removed).await?;
         let raised = raised.iter().filter(|(id, _)| !renewed_ids.contains(id));
         self.record_gap_issues(timeout, channel, raised.map(|(id, _)| (*id, gap_serial)).collect()).await?;
-        // Removals and accepted losses take their serials from the Unix time, so no ticket's serial may be ahead of that.
-        self.wait_for_serial(max_serial.max(gap_serial), MAX_SERIAL_LEAD).await?;
+        self.wait_for_ticket_serial(max_serial.max(gap_serial)).await?;
         Ok(gap_serial)
     }
 
@@ -234,23 +236,16 @@ impl RosterClient {
         channel: &Aliased<StreamId>,
         subscribers: &[Aliased<SubscriberId>],
     ) -> Result<BTreeMap<SubscriberId, Register>, AdminError> {
-        self.remove_subscribers_as_of(timeout, channel, subscribers, None).await
+        self.remove_subscribers_above(timeout, channel, subscribers, Vec::new()).await
     }
 
-    /// Returns the serial that a removal takes from the time. An earlier read must have supplied the nodes' times.
-    pub async fn get_removal_serial(&self) -> Result<Serial, AdminError> {
-        // A roster that was rolled back may have an old time too.
-        let time_s = self.get_corrected_time().await?.as_secs();
-        Ok(get_clock_serial(UnixTime(get_now().wall.0.clamp(time_s, time_s + MAX_CLOCK_LEAD_S))))
-    }
-
-    /// Like [`remove_subscribers`](Self::remove_subscribers), with `clock_serial` instead of the current removal serial.
-    pub async fn remove_subscribers_as_of(
+    /// Like [`remove_subscribers`](Self::remove_subscribers), and exceeds `known_registers`, which the roster may have lost.
+    pub async fn remove_subscribers_above(
         &self,
         timeout: Duration,
         channel: &Aliased<StreamId>,
         subscribers: &[Aliased<SubscriberId>],
-        clock_serial: Option<Serial>,
+        known_registers: Vec<(SubscriberId, Register)>,
     ) -> Result<BTreeMap<SubscriberId, Register>, AdminError> {
         if subscribers.is_empty() {
             return Ok(BTreeMap::new());
@@ -259,25 +254,41 @@ impl RosterClient {
         let mut ids = BTreeSet::from_iter(list_all_ids(subscribers));
         ids.extend(subscribers.iter().flat_map(|subscriber| recorded.get_aliases(&subscriber.canonical)));
         let ids = Vec::from_iter(ids);
-        // The read of the aliases has supplied the nodes' times.
-        let time_s = self.get_corrected_time().await?.as_secs();
-        let local_time_s = get_now().wall.0;
-        let clock_serial = clock_serial.unwrap_or(self.get_removal_serial().await?);
-        self.record_removal_bounds(timeout, channel.canonical, &ids, clock_serial).await?;
-        let registers = self.remove_ids(timeout, channel.canonical, ids.clone(), clock_serial).await?;
+        // The read of the aliases has supplied the nodes' times. A roster that was rolled back may have an old time too.
+        let (time_s, local_time_s) = (self.get_corrected_time().await?.as_secs(), get_now().wall.0);
+        let clock_serial = get_clock_serial(UnixTime(local_time_s.clamp(time_s, time_s + MAX_CLOCK_LEAD_S)));
+        let groups = self.record_removals(timeout, channel.canonical, ids.clone(), clock_serial).await?;
+        // The state makes an interruption after this step visible.
+        let announce_removal = |(id, register)| (id, Register { state: SubscriberState::Removing, ..register });
+        let announcements = known_registers.into_iter().map(announce_removal).collect();
+        self.merge_registers(timeout, channel.canonical, announcements).await?;
+        let mut registers = BTreeMap::new();
+        for (bound, ids) in groups {
+            let results = self.remove_ids(timeout, channel.canonical, ids.clone(), bound).await?;
+            registers.extend(ids.into_iter().zip(results));
+        }
         for alias in &channel.aliases {
             self.remove_ids(timeout, *alias, ids.clone(), Serial(0)).await?;
         }
         if local_time_s > time_s + MAX_CLOCK_LEAD_S {
             return Err(AdminError::ClockMismatch);
         }
-        // The gap serial of a later accepted loss must exceed every confirmed removal.
-        let max_serial = registers.iter().map(|register| register.revoked_serial).max().unwrap_or_default();
-        self.wait_for_serial(max_serial, MAX_REMOVAL_LEAD).await?;
-        Ok(ids.into_iter().zip(registers).collect())
+        let max_serial = registers.values().map(|register| register.revoked_serial).max().unwrap_or_default();
+        self.wait_for_removal_serial(max_serial).await?;
+        Ok(registers)
     }
 
-    async fn remove_ids(
+    /// Delays the confirmation of a removal up to `serial`, since the gap serial of a later accepted loss must exceed it.
+    pub async fn wait_for_removal_serial(&self, serial: Serial) -> Result<(), Error> {
+        self.wait_for_serial(serial, MAX_REMOVAL_LEAD).await
+    }
+
+    /// Delays a ticket with `serial`: removals and accepted losses take their serials from the Unix time, and must reach it.
+    pub async fn wait_for_ticket_serial(&self, serial: Serial) -> Result<(), Error> {
+        self.wait_for_serial(serial, MAX_SERIAL_LEAD).await
+    }
+
+    pub async fn remove_ids(
         &self,
         timeout: Duration,
         channel: StreamId,
@@ -346,6 +357,18 @@ impl RosterClient {
         ids: Vec<SubscriberId>,
     ) -> Result<Vec<Register>, AdminError> {
         let event = self.submit_request(timeout, move |node, now| node.start_read(now, channel, ids)).await?;
+        let AdminEvent::Read { registers, .. } = event else { unreachable!("a read ends with registers") };
+        Ok(registers)
+    }
+
+    /// See [`AdminNode::start_peek`].
+    pub async fn peek_registers(
+        &self,
+        timeout: Duration,
+        channel: StreamId,
+        ids: Vec<SubscriberId>,
+    ) -> Result<Vec<Register>, AdminError> {
+        let event = self.submit_request(timeout, move |node, now| node.start_peek(now, channel, ids)).await?;
         let AdminEvent::Read { registers, .. } = event else { unreachable!("a read ends with registers") };
         Ok(registers)
     }

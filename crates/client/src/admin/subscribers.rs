@@ -79,28 +79,19 @@ impl Admin {
         channel: StreamId,
         ids: &[SubscriberId],
     ) -> Result<BTreeMap<SubscriberId, Register>, AdminError> {
-        self.get_name_key()?;
-        let ids: Vec<_> = ids.iter().copied().map(Aliased::from).collect();
-        self.roster.remove_subscribers(self.timeout, &self.resolve_channel(channel), &ids).await
+        self.remove_pseudonyms_above(channel, ids, Vec::new()).await
     }
 
-    /// Returns the serial that a removal would take from the time now.
-    pub async fn read_removal_serial(&self) -> Result<Serial, AdminError> {
-        self.read_gap_serial().await?;
-        self.roster.get_removal_serial().await
-    }
-
-    /// Like [`remove_pseudonyms`](Self::remove_pseudonyms), with the `serial` of an earlier
-    /// [`read_removal_serial`](Self::read_removal_serial). It revokes a higher one only if the register or a data loss requires that.
-    pub async fn remove_pseudonyms_as_of(
+    /// Like [`remove_pseudonyms`](Self::remove_pseudonyms), and exceeds `known_registers`, which the roster may have lost.
+    pub(super) async fn remove_pseudonyms_above(
         &self,
         channel: StreamId,
         ids: &[SubscriberId],
-        serial: Serial,
+        known_registers: Vec<(SubscriberId, Register)>,
     ) -> Result<BTreeMap<SubscriberId, Register>, AdminError> {
         self.get_name_key()?;
         let ids: Vec<_> = ids.iter().copied().map(Aliased::from).collect();
-        self.roster.remove_subscribers_as_of(self.timeout, &self.resolve_channel(channel), &ids, Some(serial)).await
+        self.roster.remove_subscribers_above(self.timeout, &self.resolve_channel(channel), &ids, known_registers).await
     }
 
     /// Returns the roster's record of each of `names`, in order.
@@ -178,7 +169,7 @@ impl Admin {
         Ok(names.iter().map(|name| aliases.resolve_subscriber(name_key, name.as_ref())).collect())
     }
 
-    fn check_expiry(&self, expiry: UnixTime) -> Result<(), AdminError> {
+    pub(super) fn check_expiry(&self, expiry: UnixTime) -> Result<(), AdminError> {
         let credential_expiry = self.signer.credential.get_unverified().expiry;
         if expiry > credential_expiry { Err(AdminError::ExpiryTooLate { credential_expiry }) } else { Ok(()) }
     }
@@ -220,17 +211,7 @@ impl Admin {
             let serial = issuance.serial?.max(min_serial);
             Some(TicketRequest { id: id.canonical, serial, public_key: subscriber.public_key })
         });
-        let batch = Batch {
-            requests: requests.collect(),
-            signer: self.signer.clone(),
-            // The roster may have supplied a newer manifest, with the relays that exist now.
-            trust: self.get_newest_trust(),
-            roster_manifest: self.roster.get_received_manifest().await?,
-            channel,
-            channel_secret: (self.channel_root.as_ref().map(|root| root.derive_channel_secret(&channel)))
-                .or_else(|| self.signer.channel_secret.clone()),
-            expiry,
-        };
+        let batch = self.create_batch(channel, expiry, requests.collect()).await?;
         let registers = issued.iter().map(|&(id, next_serial)| {
             (id, Register { revoked_serial: Serial(next_serial.0 - 1), state: SubscriberState::Active })
         });
@@ -240,6 +221,25 @@ impl Admin {
             renewals: issued,
             recorded_ids,
             tickets: batch.sign_tickets().await?,
+        })
+    }
+
+    pub(super) async fn create_batch(
+        &self,
+        channel: StreamId,
+        expiry: UnixTime,
+        requests: Vec<Option<TicketRequest>>,
+    ) -> Result<Batch, AdminError> {
+        Ok(Batch {
+            requests,
+            signer: self.signer.clone(),
+            // The roster may have supplied a newer manifest, with the relays that exist now.
+            trust: self.get_newest_trust(),
+            roster_manifest: self.roster.get_received_manifest().await?,
+            channel,
+            channel_secret: (self.channel_root.as_ref().map(|root| root.derive_channel_secret(&channel)))
+                .or_else(|| self.signer.channel_secret.clone()),
+            expiry,
         })
     }
 

@@ -70,7 +70,7 @@ impl Batch {
         bootstrap
     }
 
-    fn sign_ticket(&self, TicketRequest { id: subscriber, serial, public_key }: TicketRequest) -> TicketFile {
+    pub fn sign_ticket(&self, TicketRequest { id: subscriber, serial, public_key }: TicketRequest) -> TicketFile {
         // The membership service returns the same link for each request, from any instance.
         let is_repeatable = matches!(self.signer.credential.get_unverified().role, Role::Membership(_));
         let parts: [&[u8]; 3] = [&self.channel.0, &subscriber.0, &serial.0.to_be_bytes()];

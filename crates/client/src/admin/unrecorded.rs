@@ -10,9 +10,8 @@ use blindrelay_proto::{Serial, StreamId, SubscriberId};
 use blindrelay_roster::register::{CLOCK_REMOVAL_KEY, METADATA_CHANNEL};
 use blindrelay_roster::tables::Table;
 
-use super::auxiliary::create_value;
 use super::roster::RosterClient;
-use super::{Admin, AdminError, Register, RequestError, RosterRefusal, SubscriberState};
+use super::{Admin, AdminError, Register, SubscriberState};
 
 impl Admin {
     /// Like [`read_registers`](Self::read_registers), but a removal that has stored only its bound shows as
@@ -34,25 +33,6 @@ impl Admin {
 }
 
 impl RosterClient {
-    /// Records that a removal is about to revoke the serials of `ids` up to `serial`.
-    pub async fn record_removal_bounds(
-        &self,
-        timeout: Duration,
-        channel: StreamId,
-        ids: &[SubscriberId],
-        serial: Serial,
-    ) -> Result<(), AdminError> {
-        let entries = ids.iter().map(|id| (*id, create_value(serial.0))).collect();
-        match self.write_registers(timeout, Table::RemovalBounds.get_id(channel), entries).await {
-            // A full roster must still remove, so it has one bound for all subscribers.
-            Err(AdminError::Unconfirmed(RequestError::Refused(RosterRefusal::Full))) => {
-                let entries = vec![(CLOCK_REMOVAL_KEY, Register::removed(serial))];
-                self.write_registers(timeout, METADATA_CHANNEL, entries).await
-            }
-            result => result,
-        }
-    }
-
     /// Marks each of `ids` whose register is below its removal bound as [`SubscriberState::Removing`]. An issue then
     /// skips the subscriber. With `is_readmission`, the readmission that follows revokes the serials up to the bound.
     pub async fn resume_interrupted_removals(

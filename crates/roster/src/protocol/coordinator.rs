@@ -5,7 +5,7 @@ use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use blindrelay_proto::time::find_earliest;
-use blindrelay_proto::{Delegated, Instant, Role, Signer, StreamId, SubscriberId};
+use blindrelay_proto::{Delegated, Instant, Signer, StreamId, SubscriberId};
 
 use super::operation::{BatchOperation, Kind, Stage, Transition};
 use super::write::Round;
@@ -13,6 +13,7 @@ use crate::message::{
     Batch, BootId, Entry, MAX_BATCH_ENTRY_COUNT, MembershipHash, Refusal, RegisterValues, Request, Update, WriteTag,
 };
 use crate::register::Register;
+use crate::tables::can_write;
 
 const MAX_PENDING_REQUEST_COUNT: usize = 1 << 20;
 /// The limits on operations in flight. Requests beyond them wait, and are merged into larger batches.
@@ -20,7 +21,7 @@ const MAX_OPERATION_COUNT: usize = 256;
 const MAX_IN_FLIGHT_ENTRY_COUNT: usize = 16 * MAX_BATCH_ENTRY_COUNT;
 /// A request for at most this many subscribers is exempt from `MAX_IN_FLIGHT_ENTRY_COUNT`, so that no import delays it.
 const MAX_SHORT_REQUEST_ENTRY_COUNT: usize = 64;
-/// A monitor cannot write a register back, so it repeats its read at this interval until the nodes agree.
+/// A client that may not write a register back repeats its read at this interval until the nodes agree.
 const READ_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Names a request of one [`AdminNode`](crate::AdminNode).
@@ -47,9 +48,17 @@ pub enum RequestError {
 /// The end of a request, with the registers that it read, or for a removal those that it wrote.
 pub type Outcome = (RequestId, Result<(Kind, Vec<Register>), RequestError>);
 
-struct PendingRequest {
+/// Requests of one class can share an operation.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct RequestClass {
     kind: Kind,
     channel: StreamId,
+    /// Whether the supplied registers may use the reserve for removals, which a batch with any other may not.
+    uses_reserve: bool,
+}
+
+struct PendingRequest {
+    class: RequestClass,
     /// Each with its index in `registers`. They are sorted, so that a node walks its B-trees in order, and learns
     /// nothing about the order of the names.
     subscribers: Vec<(SubscriberId, usize)>,
@@ -78,7 +87,7 @@ struct Operation {
     request: StageRequest,
     /// No request is sent before this time.
     retry_time: Option<Instant>,
-    /// Whether this repeats a monitor's read, which is no progress.
+    /// Whether this repeats a read, which is no progress.
     is_repetition: bool,
     /// When a message of the operation, or one that it waits behind, last advanced.
     progress_time: Instant,
@@ -170,9 +179,9 @@ impl Coordinator {
         subscribers.sort_unstable();
         let deadline = now + self.timeout;
         let is_short = subscribers.len() <= MAX_SHORT_REQUEST_ENTRY_COUNT;
+        let uses_reserve = min_registers.iter().all(|register| register.state.requires_readmission());
         let request = PendingRequest {
-            kind,
-            channel,
+            class: RequestClass { kind, channel, uses_reserve },
             subscribers,
             min_registers,
             registers,
@@ -256,24 +265,25 @@ impl Coordinator {
             >= MAX_IN_FLIGHT_ENTRY_COUNT
     }
 
-    /// Makes one operation of the consecutive waiting requests from `first_id` that have the same kind and channel.
+    /// Makes one operation of the waiting requests from `first_id` that have its class.
     fn start_operation(&mut self, first_id: RequestId) {
-        let PendingRequest { kind, channel, .. } = self.requests[&first_id];
-        let (mut parts, mut subscribers) = (Vec::new(), Vec::new());
-        while subscribers.len() < MAX_BATCH_ENTRY_COUNT
-            && let Some(&id) = self.waiting.range(first_id..).next()
-            && let Some(request) = self.requests.get_mut(&id)
-            && (request.kind, request.channel) == (kind, channel)
-        {
+        let class @ RequestClass { kind, channel, .. } = self.requests[&first_id].class;
+        let (mut parts, mut subscribers, mut started_ids) = (Vec::new(), Vec::new(), Vec::new());
+        for &id in self.waiting.range(first_id..).take(MAX_BATCH_ENTRY_COUNT) {
+            let Some(request) = self.requests.get_mut(&id).filter(|request| request.class == class) else { continue };
             let start = request.started_count;
             request.started_count = request.subscribers.len().min(start + MAX_BATCH_ENTRY_COUNT - subscribers.len());
             let part = request.subscribers[start..request.started_count].iter();
             subscribers.extend(part.map(|(subscriber, index)| (*subscriber, request.min_registers[*index])));
             parts.push((id, start..request.started_count));
             if request.started_count == request.subscribers.len() {
-                self.waiting.remove(&id);
+                started_ids.push(id);
+            }
+            if subscribers.len() == MAX_BATCH_ENTRY_COUNT {
+                break;
             }
         }
+        started_ids.iter().for_each(|id| _ = self.waiting.remove(id));
         let (batch, stage) = BatchOperation::new(kind, subscribers, self.node_count);
         let operation = Operation {
             channel,
@@ -332,7 +342,6 @@ impl Coordinator {
         handle_reply: impl FnOnce(&mut BatchOperation) -> Option<Transition>,
     ) {
         let Some(mut operation) = self.operations.remove(&id) else { return };
-        let is_monitor = self.signer.credential.get_unverified().role == Role::Monitor;
         let had_first_round = operation.batch.quorum.has_first_round();
         let transition = handle_reply(&mut operation.batch);
         // A removal takes at least three rounds, which together may outlast the timeout on a congested path.
@@ -346,7 +355,10 @@ impl Coordinator {
                 operation.send_requests(id, &mut self.output);
                 self.operations.insert(id, operation);
             }
-            Some(Transition::Start(_)) if is_monitor && operation.batch.kind == Kind::Read => {
+            Some(Transition::Start(_))
+                if operation.batch.kind == Kind::Read
+                    && !can_write(self.signer.credential.get_unverified(), operation.channel) =>
+            {
                 let (batch, stage) = operation.batch.create_repetition();
                 let retry_time = Some(now + READ_RETRY_INTERVAL);
                 self.start_stage(Operation { batch, retry_time, is_repetition: true, ..operation }, stage);

@@ -14,6 +14,8 @@ use crate::register::{Register, SubscriberState};
 pub enum Kind {
     /// Only the registers that a majority may not have stored.
     Read,
+    /// Nothing. The results include every confirmed write, but a majority may not have stored them.
+    Peek,
     /// Marks the subscribers who need no readmission as active.
     Issue,
     /// Marks all subscribers as active, and completes their interrupted removals.
@@ -111,7 +113,7 @@ impl BatchOperation {
             // Most subscribers have no revoked serial, so the announcement that is sent with the read is usually sufficient.
             Kind::Removal => Stage::Prepare(operation.list_announcements()),
             Kind::Write => Stage::Write(entries),
-            Kind::Read | Kind::Issue | Kind::Readmission => Stage::Read,
+            Kind::Read | Kind::Peek | Kind::Issue | Kind::Readmission => Stage::Read,
         };
         (operation, stage)
     }
@@ -166,7 +168,8 @@ impl BatchOperation {
             let is_unchanged = self.kind.get_new_register(highest, self.gap_serial).is_none();
             (is_unchanged && highest == stored && highest != Register::default()).then_some(highest)
         };
-        !self.select_entries(select_unwritten).is_empty() || self.may_have_lost_announcement()
+        self.kind != Kind::Peek
+            && (!self.select_entries(select_unwritten).is_empty() || self.may_have_lost_announcement())
     }
 
     /// Returns whether a node that has replied may have recovered from another before that one had the announcement.
@@ -208,7 +211,8 @@ impl BatchOperation {
         let entries = self.select_entries(|highest, stored| {
             self.kind.get_new_register(highest, self.gap_serial).or((highest > stored).then_some(highest))
         });
-        if entries.is_empty() { Transition::Finish } else { Transition::Start(Stage::Write(entries)) }
+        let is_finished = entries.is_empty() || self.kind == Kind::Peek;
+        if is_finished { Transition::Finish } else { Transition::Start(Stage::Write(entries)) }
     }
 
     /// Returns the registers that a removal wrote, or that another operation read.
@@ -217,7 +221,7 @@ impl BatchOperation {
             let new_register = self.kind.get_new_register(register, self.gap_serial).unwrap_or(register);
             match (self.kind, register.state) {
                 (Kind::Removal, _) => new_register,
-                (Kind::Read, _) => register,
+                (Kind::Read | Kind::Peek, _) => register,
                 (_, SubscriberState::Removing) => Register { state: SubscriberState::Unknown, ..new_register },
                 _ => register,
             }

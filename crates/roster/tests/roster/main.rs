@@ -9,6 +9,7 @@ mod fixture;
 mod history;
 mod manifests;
 mod operations;
+mod quotas;
 mod reads;
 mod restores;
 mod rollbacks;

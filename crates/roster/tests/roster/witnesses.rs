@@ -118,5 +118,7 @@ fn publisher_restores_a_removal_after_an_accepted_loss() {
     cluster.machines[0].disk = snapshot;
     crate::data_loss::accept_data_loss(&mut cluster, 0);
     cluster.run_for(2_000);
-    assert_eq!(cluster.start_publisher().revoked.len(), 1, "the successor lacks the removal");
+    let revoked = &cluster.start_publisher().revoked;
+    let ids = Vec::from_iter(revoked.keys().copied().filter(|id| *id != blindrelay_proto::SubscriberId::LOST_LINKS));
+    assert_eq!(ids, crate::fixture::create_subscribers(0..1), "the successor lacks the removal");
 }

@@ -24,6 +24,10 @@ pub fn connect_admin(workspace: &Workspace, credential_name: &str) -> Admin {
     Admin::start(CredentialFile::load(workspace.get_path(credential_name)).unwrap(), trust.unwrap()).unwrap()
 }
 
+pub fn block_on<F: Future>(future: F) -> F::Output {
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(future)
+}
+
 pub struct Instance {
     pub process: Process,
     pub port: Port,

@@ -3,9 +3,10 @@
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::task::Poll;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use blindrelay_client::admin::SubscriberState;
+use blindrelay_membership::Operation::{GetLink, ReplaceLink, SetStatus};
 use blindrelay_membership::{Members, Outcome, Status};
 use blindrelay_proto::TicketFile;
 use futures_util::StreamExt;
@@ -45,12 +46,11 @@ async fn paused_renewal_returns_no_link_that_outlives_a_later_lapse() {
     let run_case = async |step_count: usize| {
         let name = format!("m{step_count}@example.org");
         let member = members.get_member(&name).unwrap();
-        member.set_status(Status::Lapsed, 100).await.unwrap();
-        tokio::time::sleep(Duration::from_secs(2)).await;
-        let mut renewal = pin!(member.set_status(Status::Active, 200));
+        member.run_operation(SetStatus(Status::Lapsed, 100)).await.unwrap();
+        let mut renewal = pin!(member.run_operation(SetStatus(Status::Active, 200)));
         let early_outcome = run_steps(renewal.as_mut(), step_count).await;
         let has_ended = early_outcome.is_some();
-        assert!(matches!(member.set_status(Status::Lapsed, 300).await, Ok(Outcome::Lapsed)));
+        assert!(matches!(member.run_operation(SetStatus(Status::Lapsed, 300)).await, Ok(Outcome::Lapsed)));
         let outcome = match early_outcome {
             Some(outcome) => outcome,
             None => renewal.await,
@@ -67,49 +67,68 @@ async fn paused_renewal_returns_no_link_that_outlives_a_later_lapse() {
 }
 
 #[tokio::test]
-async fn briefly_paused_lapse_does_not_void_the_link_of_a_later_renewal() {
+async fn paused_lapse_does_not_void_the_link_of_a_later_renewal() {
     let cluster = start_cluster(1);
     let members = &open_members(&cluster);
     let run_case = async |step_count: usize| {
         let name = format!("m{step_count}@example.org");
         let member = members.get_member(&name).unwrap();
-        // The cases do not compete for the roster.
-        tokio::time::sleep(Duration::from_millis(100) * step_count as u32).await;
-        member.set_status(Status::Active, 100).await.unwrap();
-        let (start_time, mut lapse) = (Instant::now(), pin!(member.set_status(Status::Lapsed, 200)));
-        if run_steps(lapse.as_mut(), step_count).await.is_some() {
-            return;
-        }
-        let resume_lapse = async {
-            tokio::time::sleep(Duration::from_millis(400)).await;
-            let _ = tokio::time::timeout(Duration::from_millis(400), lapse.as_mut()).await;
-            start_time.elapsed()
-        };
-        let (outcome, lapse_duration) = tokio::join!(member.set_status(Status::Active, 300), resume_lapse);
-        let Outcome::Active(ticket) = outcome.unwrap() else {
+        member.run_operation(SetStatus(Status::Active, 100)).await.unwrap();
+        let mut lapse = pin!(member.run_operation(SetStatus(Status::Lapsed, 200)));
+        let has_ended = run_steps(lapse.as_mut(), step_count).await.is_some();
+        let Outcome::Active(ticket) = member.run_operation(SetStatus(Status::Active, 300)).await.unwrap() else {
             panic!("step_count {step_count}: the renewal is refused")
         };
-        // A lease lasts for at least 1 s, which an overloaded host may exceed.
-        let is_within_lease = lapse_duration < Duration::from_secs(1);
-        assert!(!is_within_lease || is_valid(members, &ticket).await, "step_count {step_count}: the link is void");
+        if !has_ended {
+            lapse.await.unwrap();
+        }
+        assert!(matches!(member.run_operation(GetLink).await, Ok(Outcome::Active(_))), "step_count {step_count}");
+        assert!(is_valid(members, &ticket).await, "step_count {step_count}: the link is void");
+        has_ended
     };
-    FuturesUnordered::from_iter((0..STEP_COUNT).map(run_case)).collect::<()>().await;
+    let has_ended: Vec<_> = FuturesUnordered::from_iter((0..STEP_COUNT).map(run_case)).collect().await;
+    assert!(has_ended.contains(&true), "STEP_COUNT does not cover the request");
 }
 
 #[tokio::test]
-async fn replacement_that_outlasts_its_lease_is_no_lapse() {
+async fn paused_replacement_or_renewal_does_not_undo_a_removal() {
+    let cluster = start_cluster(1);
+    let (members, admin) = (&open_members(&cluster), &connect_admin(&cluster, "administrator.key"));
+    let run_case = async |(step_count, operation): (usize, _)| {
+        let name = format!("m{step_count}-{}@example.org", operation == ReplaceLink(300));
+        let member = members.get_member(&name).unwrap();
+        let status = if operation == ReplaceLink(300) { Status::Active } else { Status::Lapsed };
+        member.run_operation(SetStatus(status, 200)).await.unwrap();
+        let mut request = pin!(member.run_operation(operation));
+        let early_outcome = run_steps(request.as_mut(), step_count).await;
+        admin.remove_subscribers(admin.get_channel("news"), &[&name]).await.unwrap();
+        let outcome = match early_outcome {
+            Some(outcome) => outcome,
+            None => request.await,
+        };
+        if let Outcome::Active(ticket) = outcome.unwrap() {
+            assert!(!is_valid(members, &ticket).await, "{name}: a link outlives the removal");
+        }
+        assert!(matches!(member.run_operation(GetLink).await, Ok(Outcome::Lapsed)), "{name}");
+    };
+    let cases = (0..STEP_COUNT).flat_map(|count| [(count, ReplaceLink(300)), (count, SetStatus(Status::Active, 300))]);
+    FuturesUnordered::from_iter(cases.map(run_case)).collect::<()>().await;
+}
+
+#[tokio::test]
+async fn paused_replacement_is_no_lapse() {
     let cluster = start_cluster(1);
     let members = &open_members(&cluster);
     let run_case = async |step_count: usize| {
         let name = format!("m{step_count}@example.org");
         let member = members.get_member(&name).unwrap();
-        member.set_status(Status::Active, 100).await.unwrap();
-        let mut replacement = pin!(member.reconcile_tickets(200));
+        member.run_operation(SetStatus(Status::Active, 100)).await.unwrap();
+        let mut replacement = pin!(member.run_operation(ReplaceLink(200)));
         let mut has_ended = run_steps(replacement.as_mut(), step_count).await.is_some();
         tokio::time::sleep(Duration::from_millis(3100)).await;
         for _ in 0..8 {
             has_ended = has_ended || run_steps(replacement.as_mut(), 1).await.is_some();
-            let outcome = member.reconcile_tickets(0).await.unwrap();
+            let outcome = member.run_operation(GetLink).await.unwrap();
             assert!(matches!(outcome, Outcome::Active(_)), "step_count {step_count}: {outcome:?}");
         }
     };

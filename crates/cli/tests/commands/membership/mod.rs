@@ -4,6 +4,9 @@ mod client;
 mod connections;
 mod interleavings;
 mod load;
+mod recovery;
+mod removals;
+mod upgrade;
 
 use blindrelay_net::get_now;
 use blindrelay_net::process::Signal;

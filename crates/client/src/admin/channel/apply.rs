@@ -5,6 +5,7 @@ use blindrelay_proto::{Serial, UnixTime};
 use super::error::Outcome::{RemovalUnconfirmed, TicketsPending};
 use super::error::{ChannelError, Result, WithOutcome};
 use super::issue::{TicketSink, apply_issue};
+use super::overridden::find_overridden_ids;
 use super::removal::remove_names;
 use super::session::{ChannelAdmin, LOCK_TIMEOUT};
 use super::sync_plan::SyncPlan;
@@ -25,6 +26,12 @@ pub async fn apply_plan<'a>(
     let removed_ids: Vec<_> = changes.absent_ids.iter().chain(&changes.repeated_ids).copied().collect();
     let removals = remove_names(channel, &removed_names, &removed_ids).await?;
     comparison.restore_registers(admin, list).await.with_outcome(RemovalUnconfirmed)?;
+    // A request to the membership service may have come between the planning and the restoration.
+    let listed_ids = list.registers.keys().copied();
+    let overridden_ids =
+        find_overridden_ids(admin, list, comparison.gap_serial, listed_ids).await.with_outcome(RemovalUnconfirmed)?;
+    let late_removals = admin.remove_pseudonyms(list.get_channel(), &Vec::from_iter(overridden_ids)).await;
+    let late_removals = late_removals.with_outcome(RemovalUnconfirmed)?;
     if comparison.gap_serial > Serial(0) {
         let spellings: Vec<_> = list.entries.values().flat_map(|entry| &entry.spellings).collect();
         admin.record_spellings(list.get_channel(), &spellings).await.with_outcome(TicketsPending)?;
@@ -44,6 +51,7 @@ pub async fn apply_plan<'a>(
     }
     let change = |list: &mut SubscriberList| {
         removals.record_in_list(list, false);
+        late_removals.iter().for_each(|(id, register)| list.merge_register(*id, *register));
         // The list learns the names of members whom another administrator added, and every removal.
         changes.unchanged_names.iter().for_each(|name| _ = list.insert_entry(name));
         for (name, record) in names.iter().zip(&comparison.records) {

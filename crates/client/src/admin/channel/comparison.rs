@@ -8,6 +8,7 @@ use std::collections::{BTreeSet, HashSet};
 use blindrelay_proto::{Serial, SubscriberId};
 
 use super::migration::{Suspensions, UPGRADE_GAP_SERIAL, apply_migrated_removal};
+use super::overridden::find_overridden_ids;
 use super::record::{Repair, SubscriberRecord};
 use super::standing::Standing;
 use crate::admin::{Admin, AdminError, Register, SubscriberState};
@@ -90,6 +91,11 @@ impl Comparison {
                 (record.repair, record.is_disputed) = (Repair::Removal, false);
             }
         }
+        let overridden_ids =
+            find_overridden_ids(admin, list, gap_serial, records.iter().map(|record| record.id)).await?;
+        for record in records.iter_mut().filter(|record| overridden_ids.contains(&record.id)) {
+            (record.standing, record.repair, record.is_disputed) = (Standing::RemovalLost, Repair::Removal, false);
+        }
         let is_recovery_pending =
             gap_serial > UPGRADE_GAP_SERIAL && admin.read_recovered_serial(channel).await? < gap_serial;
         Ok(Self { records, gap_serial, is_recovery_pending, suspensions, gap_issues })
@@ -131,7 +137,8 @@ impl Comparison {
             list.registers.keys().copied().filter(|id| !named_ids.contains(id) && !id.is_suspension_key()).collect();
         let registers = admin.read_registers(list.get_channel(), ids.clone()).await?;
         let is_lost = |(id, stored): &(_, Register)| list.get_register(id).revoked_serial > stored.revoked_serial;
-        let mut lost_ids: BTreeSet<_> = ids.into_iter().zip(registers).filter(is_lost).map(|(id, _)| id).collect();
+        let mut lost_ids = find_overridden_ids(admin, list, self.gap_serial, ids.iter().copied()).await?;
+        lost_ids.extend(ids.into_iter().zip(registers).filter(is_lost).map(|(id, _)| id));
         // A removal from a directory that lacked a spelling has missed the tickets of the release 0.1.0 for it.
         for record in &self.records {
             if self.gap_serial > Serial(0) && record.has_canonical_removal() {

@@ -12,6 +12,7 @@ pub(super) mod list_file;
 pub(super) mod listing;
 mod migration;
 pub(super) mod observer;
+mod overridden;
 mod record;
 pub(super) mod removal;
 pub(super) mod rollback;

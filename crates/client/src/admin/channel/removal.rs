@@ -130,16 +130,14 @@ pub(super) async fn remove_names<'a>(
         removals.names.push((name, pseudonyms[0]));
         ids.extend(pseudonyms);
     }
-    // The removal then exceeds every serial that the list has seen, whatever the roster has lost. The state makes an
-    // interruption after this step visible.
+    // The removal exceeds every serial that the list has seen, whatever the roster has lost.
     let channel = list.get_channel();
-    let announce_removal =
-        |id: &SubscriberId| Some((*id, Register { state: SubscriberState::Removing, ..*list.registers.get(id)? }));
-    let listed_registers = ids.iter().filter_map(announce_removal).collect();
-    admin.restore_registers(channel, list.gap_serial, listed_registers).await.with_outcome(RemovalUnconfirmed)?;
+    admin.restore_registers(channel, list.gap_serial, Vec::new()).await.with_outcome(RemovalUnconfirmed)?;
     let report_progress = observer.start_phase(Phase::Removal, ids.len());
     for batch in ids.chunks(BATCH_SIZE) {
-        removals.registers.extend(admin.remove_pseudonyms(channel, batch).await.with_outcome(RemovalUnconfirmed)?);
+        let listed_registers = batch.iter().filter_map(|id| Some((*id, *list.registers.get(id)?))).collect();
+        let registers = admin.remove_pseudonyms_above(channel, batch, listed_registers).await;
+        removals.registers.extend(registers.with_outcome(RemovalUnconfirmed)?);
         report_progress(batch.len());
     }
     Ok(removals)

@@ -7,6 +7,7 @@ use blindrelay_proto::SubscriberId;
 use super::comparison::Comparison;
 use super::migration::add_spellings;
 use super::observer::Warning;
+use super::overridden::find_overridden_ids;
 use super::session::ChannelAdmin;
 use super::standing::Standing;
 use crate::admin::{Admin, AdminError, Register, SubscriberState};
@@ -42,6 +43,12 @@ async fn find_lost_registers(
 pub async fn count_lost_removals(admin: &Admin, list: &SubscriberList) -> Result<usize, AdminError> {
     if let count @ 1.. = find_lost_registers(admin, list).await?.len() {
         return Ok(count);
+    }
+    if !list.registers.is_empty() {
+        let gap_serial = admin.read_gap_serial().await?;
+        if let count @ 1.. = find_overridden_ids(admin, list, gap_serial, list.registers.keys().copied()).await?.len() {
+            return Ok(count);
+        }
     }
     add_spellings(admin, list);
     let mut names = Vec::new();

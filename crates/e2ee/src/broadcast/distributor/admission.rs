@@ -152,7 +152,7 @@ impl Distributor {
 
     /// Repeats the checks whose outcome may have changed since the job started, and adds those that need the tables.
     pub(super) fn check_ticket(&self, now: Now, ticket: VerifiedTicket) -> Result<VerifiedTicket, Refusal> {
-        if ticket.serial <= self.get_revoked_serial(&ticket.subscriber) {
+        if ticket.serial <= self.get_revoked_serial(&ticket.subscriber) || self.is_lost_link(&ticket) {
             Err(Refusal::Removed)
         } else if self.revoked_issuers.contains(&ticket.issuer) {
             Err(Refusal::IssuerRevoked)

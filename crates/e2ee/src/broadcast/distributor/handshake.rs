@@ -3,7 +3,7 @@
 use blindrelay_proto::distribution::Applicant;
 use blindrelay_proto::noise::{Handshake, Pattern};
 use blindrelay_proto::{
-    Credential, Delegated, Entropy, ExchangeKey, Identity, Incarnation, Serial, Signed, StreamHeader, StreamId,
+    Credential, Delegated, Entropy, ExchangeKey, Identity, Incarnation, Role, Serial, Signed, StreamHeader, StreamId,
     SubscriberId, Trust, UnixTime, VerifyingKey, codec,
 };
 
@@ -51,6 +51,8 @@ pub struct VerifiedTicket {
     /// The earlier of the expiries of the ticket and of its issuer's credential.
     pub expiry: UnixTime,
     pub issuer: VerifyingKey,
+    /// Whether the issuer is a membership service.
+    pub is_member_link: bool,
     /// Tells a subscriber's tickets apart.
     pub key: ExchangeKey,
     pub device: u64,
@@ -113,6 +115,7 @@ impl HandshakeJob {
             serial: ticket.serial,
             expiry: ticket.expiry.min(credential.expiry),
             issuer: credential.identity.signing,
+            is_member_link: matches!(credential.role, Role::Membership(_)),
             key: peer_key,
             device: request.device,
             is_resuming: request.is_resuming,

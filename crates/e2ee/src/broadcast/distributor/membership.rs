@@ -40,6 +40,9 @@ impl Distributor {
                 continue;
             }
             self.revoked_serials.insert(subscriber, serial);
+            if subscriber == SubscriberId::LOST_LINKS {
+                self.evict_lost_links(now.instant);
+            }
             let sessions = self.sessions.iter_subscriber(&subscriber).filter(|session| session.ticket.serial <= serial);
             for leaf in collect_leaves(sessions) {
                 self.evict(now.instant, leaf, Some(Refusal::Removed));
@@ -47,6 +50,19 @@ impl Distributor {
             let departed_leaves = self.departures.take_revoked(subscriber, serial);
             self.evict_leaves(departed_leaves);
         }
+    }
+
+    pub(super) fn is_lost_link(&self, ticket: &VerifiedTicket) -> bool {
+        ticket.is_member_link && ticket.serial <= self.get_revoked_serial(&SubscriberId::LOST_LINKS)
+    }
+
+    fn evict_lost_links(&mut self, now: Instant) {
+        for leaf in collect_leaves(self.sessions.iter().filter(|session| self.is_lost_link(&session.ticket))) {
+            self.evict(now, leaf, Some(Refusal::Removed));
+        }
+        // A departure does not record its issuer's role.
+        let departed_leaves = self.departures.take_issued(|_| true);
+        self.evict_leaves(departed_leaves);
     }
 
     /// Merges the signing keys of revoked credentials. The tickets that they issued are treated as removed.

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use blindrelay_proto::distribution::ClaimTag;
-use blindrelay_proto::{Instant, StreamId, SubscriberId};
+use blindrelay_proto::{Instant, Serial, StreamId, SubscriberId};
 
 use super::table::Table;
 use crate::message::{
@@ -73,6 +73,8 @@ struct Feed {
     report: ClaimReport,
     /// The feed covers the IDs below this one, or all IDs if it is `None`.
     history_end: Option<SubscriberId>,
+    /// The serial that the feed has revoked under [`SubscriberId::LOST_LINKS`].
+    lost_link_serial: Serial,
     /// The revocations that are not acknowledged, of which the first has the index `queue_start`.
     queue: VecDeque<Revocation>,
     queue_start: u64,
@@ -237,6 +239,7 @@ impl Feeds {
             claims: Some(BTreeSet::new()),
             report: ClaimReport::default(),
             history_end: Some(SubscriberId([0; 16])),
+            lost_link_serial: Serial(0),
             queue: VecDeque::new(),
             queue_start: 0,
         };
@@ -268,6 +271,10 @@ impl Feeds {
         self.apply_request(now, table, channel, &mut feed, request);
         if feed.queue.is_empty() {
             feed.extend_history(table, channel, self.limits.page_count);
+        }
+        let lost_link_serial = Serial(table.get_published_gap_serial().0.saturating_sub(1));
+        if std::mem::replace(&mut feed.lost_link_serial, lost_link_serial) < lost_link_serial {
+            feed.queue.push_back((SubscriberId::LOST_LINKS, lost_link_serial));
         }
         feed.report.covers_all = feed.history_end.is_none();
         let page = FeedPage {

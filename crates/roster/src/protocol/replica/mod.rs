@@ -43,8 +43,16 @@ const LISTING_SCAN_COUNT: usize = 65_536;
 const MAX_WAITING_WRITE_COUNT: usize = 65_536;
 /// The last tenth of the limits on subscribers and channels is reserved for removals.
 const REMOVAL_RESERVE_DIVISOR: usize = 10;
+/// A membership credential leaves a third of the entries to the other channels.
+const QUOTA_REMAINDER_DIVISOR: usize = 3;
 /// The difference between the lowest recovery counts of consecutive generations.
 const RECOVERY_COUNTS_PER_GENERATION: u64 = 1 << 20;
+
+/// Returns the part of `limit` that a write of `entries` may use.
+fn subtract_reserve(limit: usize, entries: &[Entry]) -> usize {
+    let is_removal = !entries.is_empty() && entries.iter().all(|(_, register)| register.state.requires_readmission());
+    if is_removal { limit } else { limit - limit / REMOVAL_RESERVE_DIVISOR }
+}
 
 /// The size limits of a [`Replica`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -255,7 +263,15 @@ impl<T> Replica<T> {
     pub fn list_holders(&self, channel: &StreamId, start: u64, bucket_mask: u64) -> Option<HolderPage> {
         let (boot, unstored_index) = (self.get_serving_boot()?, self.commit.get_first_unstored_index());
         let (mut subscribers, mut removal_checksums) = (Vec::new(), vec![0_u64; LISTING_BUCKET_COUNT]);
-        let mut entries = self.table.iterate_log(start..self.table.log_length());
+        // A short table takes one page, however long the log is.
+        let is_short = self.table.get_register_count(channel) < LISTING_PAGE_SUBSCRIBER_COUNT;
+        let (scan_start, indices) = match is_short {
+            true => (self.table.log_length(), Some(self.table.iterate_indices(*channel))),
+            false => (start, None),
+        };
+        let indices = indices.into_iter().flatten().map(|(_, index)| *index).filter(|index| *index >= start);
+        let mut entries = (indices.flat_map(|index| self.table.iterate_log(index..index + 1)))
+            .chain(self.table.iterate_log(scan_start..self.table.log_length()));
         for (index, entry) in entries.by_ref().take(LISTING_SCAN_COUNT).filter(|(_, entry)| entry.channel == *channel) {
             let bucket = usize::from(entry.subscriber.0[0]) % LISTING_BUCKET_COUNT;
             if bucket_mask != 0 {
@@ -334,7 +350,8 @@ impl<T> Replica<T> {
         let create_entry = |&(subscriber, revoked_serial): &Revocation| {
             (subscriber, Register { revoked_serial, state: SubscriberState::Unknown })
         };
-        let entries: Vec<_> = revocations.iter().map(create_entry).collect();
+        let entries: Vec<_> =
+            revocations.iter().filter(|(id, _)| *id != SubscriberId::LOST_LINKS).map(create_entry).collect();
         self.merge_entries(channel, &entries);
         self.publish_revocations(channel, revocations.to_vec());
         self.update_pending_header();
@@ -346,22 +363,37 @@ impl<T> Replica<T> {
         self.progress.list_instances(self.get_log_end())
     }
 
+    /// Returns the keys of `channel`.
+    pub fn iterate_keys(&self, channel: StreamId) -> impl Iterator<Item = SubscriberId> {
+        self.table.iterate_indices(channel).map(|(key, _)| *key)
+    }
+
+    /// Returns whether `update` of `channel` would take the channels and tables of `scope` beyond a membership credential's quota.
+    pub fn exceeds_quota(&self, scope: impl Iterator<Item = StreamId>, channel: &StreamId, update: &Update) -> bool {
+        let Update::Subscribers(entries) = update else { return false };
+        let quota = self.limits.max_entry_count - self.limits.max_entry_count / QUOTA_REMAINDER_DIVISOR;
+        let used_count = scope.map(|id| self.table.get_register_count(&id)).sum();
+        !self.do_entries_fit(channel, entries, used_count, quota)
+    }
+
     /// A write that only changes existing registers always fits, so a recorded subscriber can always be removed.
+    fn do_entries_fit(&self, channel: &StreamId, entries: &[Entry], used_count: usize, limit: usize) -> bool {
+        let free_count = subtract_reserve(limit, entries).saturating_sub(used_count);
+        let is_new = |(subscriber, _): &&Entry| self.table.get_register(channel, subscriber) == Register::default();
+        entries.len() <= free_count || entries.iter().filter(is_new).count() <= free_count
+    }
+
     fn check_capacity(&self, channel: &StreamId, update: &Update) -> Result<(), Refusal> {
         let (channel, entries) = match update {
             Update::Subscribers(entries) => (channel, entries.as_slice()),
             Update::Incarnation(_) => (channel, &[][..]),
             Update::Completion(_) | Update::TestDataCompletion(_) => (&get_completion_channel(*channel), &[][..]),
         };
-        let is_removal =
-            !entries.is_empty() && entries.iter().all(|(_, register)| register.state.requires_readmission());
-        let get_limit = |limit: usize| if is_removal { limit } else { limit - limit / REMOVAL_RESERVE_DIVISOR };
-        let free_count = get_limit(self.limits.max_entry_count).saturating_sub(self.table.get_entry_count());
-        let is_new = |(subscriber, _): &&Entry| self.table.get_register(channel, subscriber) == Register::default();
         let is_removal_bound = *channel == METADATA_CHANNEL && matches!(entries, [(CLOCK_REMOVAL_KEY, _)]);
-        let do_entries_fit = entries.len() <= free_count || entries.iter().filter(is_new).count() <= free_count;
-        let does_channel_fit =
-            self.table.has_channel(channel) || self.table.get_channel_count() < get_limit(MAX_CHANNEL_COUNT);
+        let do_entries_fit =
+            self.do_entries_fit(channel, entries, self.table.get_entry_count(), self.limits.max_entry_count);
+        let does_channel_fit = self.table.has_channel(channel)
+            || self.table.get_channel_count() < subtract_reserve(MAX_CHANNEL_COUNT, entries);
         if !is_removal_bound && (!do_entries_fit || !does_channel_fit) {
             Err(Refusal::Full)
         } else if self.commit.has_failed() {

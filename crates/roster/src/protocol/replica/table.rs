@@ -80,6 +80,15 @@ impl Table {
         self.channels.get(channel).map_or(0, |state| state.revoked.len())
     }
 
+    pub fn get_register_count(&self, channel: &StreamId) -> usize {
+        self.channels.get(channel).map_or(0, |state| state.revoked.len() + state.unrevoked.len())
+    }
+
+    /// Returns the keys of `channel`, each with the index of its log entry.
+    pub fn iterate_indices(&self, channel: StreamId) -> impl Iterator<Item = (&SubscriberId, &u64)> {
+        self.channels.get(&channel).into_iter().flat_map(|state| state.revoked.iter().chain(&state.unrevoked))
+    }
+
     pub fn has_channel(&self, channel: &StreamId) -> bool {
         self.channels.contains_key(channel)
     }
@@ -95,6 +104,12 @@ impl Table {
 
     pub fn get_gap_serial(&self) -> Serial {
         self.get_register(&METADATA_CHANNEL, &GAP_SUBSCRIBER).revoked_serial
+    }
+
+    /// Returns the gap serial that is on disk.
+    pub fn get_published_gap_serial(&self) -> Serial {
+        let mut revocations = self.iterate_revocations(&METADATA_CHANNEL, GAP_SUBSCRIBER..=GAP_SUBSCRIBER);
+        revocations.next().map_or(Serial(0), |(_, serial)| serial)
     }
 
     pub fn get_incarnation(&self, channel: &StreamId) -> Option<Incarnation> {

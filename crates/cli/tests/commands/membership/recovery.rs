@@ -1,0 +1,62 @@
+//! The service after the roster has lost its database.
+
+use blindrelay_net::get_now;
+
+use super::client::{Instance, is_link_admitted_now, start_cluster};
+use crate::recovery::{issue_ticket, lose_database, prepare_sync, record_local_list, remove_subscriber};
+use crate::support::wait_until;
+
+#[test]
+fn no_earlier_link_plays_after_a_data_loss() {
+    let mut cluster = start_cluster(1);
+    let service = Instance::start(&cluster, "");
+    ["ben", "eve"].iter().for_each(|name| issue_ticket(&cluster, "add", name));
+    service.set_status("ada", "active", 100);
+    let link = service.get_link("ada").unwrap();
+    service.replace_link("ben", 100).unwrap();
+    cluster.write_file("ada.link", &link);
+    let mut publisher = cluster.start_publisher("");
+    let mut viewer = cluster.spawn_process("watch ada.link --manifest manifest");
+    viewer.wait_for_frames();
+
+    lose_database(&mut cluster, None);
+    viewer.assert_exit(4);
+    publisher.terminate();
+    let _publisher = cluster.start_publisher("");
+    assert!(!is_link_admitted_now(&cluster, &link));
+    assert!(is_link_admitted_now(&cluster, &cluster.read_file("eve")), "an administrator's ticket is void");
+    for name in ["ada", "ben"] {
+        assert_eq!(service.set_status(name, "active", 200), "active");
+        assert!(is_link_admitted_now(&cluster, &service.get_link(name).unwrap()), "{name}");
+    }
+    assert!(!is_link_admitted_now(&cluster, &cluster.read_file("ben")), "a replaced ticket plays");
+}
+
+#[test]
+fn recovery_has_one_result_whether_events_or_lists_come_first() {
+    for is_list_first in [true, false] {
+        let mut cluster = start_cluster(1);
+        let service = Instance::start(&cluster, "");
+        for name in ["active", "removed", "renewed"] {
+            service.set_status(name, "active", 100);
+        }
+        remove_subscriber(&cluster, "removed");
+        service.set_status("renewed", "lapsed", 200);
+        cluster.run_command(&prepare_sync(&cluster, "active", "--yes"));
+        let renewal_time = get_now().wall.0 + 1;
+        wait_until(|| get_now().wall.0 > renewal_time, String::new);
+
+        lose_database(&mut cluster, None);
+        let events = [("active", 100), ("removed", 100), ("renewed", renewal_time)];
+        let resend_events = || events.map(|(name, time)| service.set_status(name, "active", time));
+        if !is_list_first {
+            resend_events();
+            assert_eq!(cluster.run_to_exit("status").0, 3, "status does not report the lost removal");
+        }
+        record_local_list(&cluster, "active removed renewed");
+        assert_eq!(resend_events(), ["active", "lapsed", "active"], "is_list_first {is_list_first}");
+        cluster.run_command(&prepare_sync(&cluster, "active renewed", "--yes"));
+        assert_eq!(events.map(|(name, _)| service.get_link(name).is_ok()), [true, false, true]);
+        cluster.run_command("status");
+    }
+}

@@ -1,0 +1,140 @@
+//! The commands' removals and tickets beside the service, and what a member costs the roster.
+
+use blindrelay_client::admin::Register;
+use blindrelay_client::store::{PrivateKey, Record};
+use blindrelay_net::{Socket, get_now};
+use blindrelay_proto::{Serial, StreamId, SubscriberId};
+use blindrelay_roster::RosterConfig;
+use blindrelay_roster::server::{ServerConfig, ServerHandle};
+use serde_json::json;
+
+use super::client::{Instance, TOKEN, block_on, connect_admin, start_cluster};
+use crate::recovery::{format_states, issue_ticket, remove_subscriber};
+use crate::support::{Cluster, wait_until};
+
+fn count_entries(cluster: &Cluster) -> u64 {
+    let status = block_on(connect_admin(cluster, "administrator.key").get_status(None)).unwrap();
+    status.roster[0].status.unwrap().entry_count
+}
+
+#[test]
+fn removal_right_after_a_lapse_or_replacement_outranks_older_events() {
+    let cluster = start_cluster(1);
+    let service = Instance::start(&cluster, "");
+    for name in ["ada", "ben"] {
+        service.set_status(name, "active", 100);
+    }
+    service.set_status("ada", "lapsed", 200);
+    remove_subscriber(&cluster, "ada");
+    service.replace_link("ben", 200).unwrap();
+    remove_subscriber(&cluster, "ben");
+    for name in ["ada", "ben"] {
+        assert_eq!(service.set_status(name, "active", 300), "lapsed", "{name}");
+        assert_eq!(service.get_link(name), Err("member_lapsed".into()), "{name}");
+    }
+    issue_ticket(&cluster, "readmit", "ben");
+    let link = service.get_link("ben").unwrap();
+    assert_ne!(service.replace_link("ben", 400).unwrap(), link, "the removal has returned after its readmission");
+}
+
+#[test]
+fn removal_without_a_time_yields_only_to_an_event_after_the_first_start() {
+    let cluster = start_cluster(1);
+    let admin = connect_admin(&cluster, "administrator.key");
+    // The release 0.2.0 wrote this register, and no bound.
+    let entries = vec![(admin.list_pseudonyms("ada@example.org").unwrap()[0], Register::removed(Serial(1)))];
+    block_on(admin.restore_registers(admin.get_channel("news"), Serial(0), entries)).unwrap();
+    let service = Instance::start(&cluster, "");
+    service.process.wait_for_stderr("serving");
+    let start_time = get_now().wall.0;
+    wait_until(|| get_now().wall.0 > start_time + 1, String::new);
+    assert_eq!(service.set_status("ada", "active", start_time - 3600), "lapsed");
+    assert_eq!(service.set_status("ada", "active", start_time), "active");
+}
+
+#[test]
+fn link_without_an_event_ends_with_the_subscribers_ticket() {
+    let cluster = start_cluster(1);
+    let service = Instance::start(&cluster, "");
+    let get_expiry = |name: &str| {
+        let (_, body) = service.post_json("link", json!({ "email": format!("{name}@example.org") }));
+        let expiry = humantime::parse_rfc3339(body["expiry"].as_str().unwrap()).unwrap();
+        expiry.duration_since(std::time::SystemTime::now()).unwrap().as_secs().div_ceil(3600)
+    };
+    issue_ticket(&cluster, "add --valid-for 5h", "ada");
+    assert_eq!(get_expiry("ada"), 5);
+    for event_time in [100, 200] {
+        service.replace_link("ada", event_time).unwrap();
+        assert_eq!(get_expiry("ada"), 5, "a replacement has extended the link");
+    }
+    issue_ticket(&cluster, "add --reissue --valid-for 7h", "ada-2");
+    assert_eq!(get_expiry("ada"), 7);
+
+    issue_ticket(&cluster, "add --valid-for 2s", "ben");
+    wait_until(|| format_states(&cluster).contains("ben expired"), || format_states(&cluster));
+    assert_eq!(
+        [service.get_link("ben"), service.replace_link("ben", 100)],
+        [(); 2].map(|()| Err("member_lapsed".into()))
+    );
+    service.set_status("ben", "active", 100);
+    assert!(get_expiry("ben") > 365 * 24);
+    assert!(format_states(&cluster).contains("ben active"), "{}", format_states(&cluster));
+}
+
+#[test]
+fn renewals_and_replacements_add_no_entries() {
+    let cluster = start_cluster(1);
+    let service = Instance::start(&cluster, "");
+    service.process.wait_for_stderr("serving");
+    let count_entries_after_cycle = |event_time| {
+        service.set_status("ada", "lapsed", event_time);
+        service.set_status("ada", "active", event_time + 1);
+        service.replace_link("ada", event_time + 2).unwrap();
+        count_entries(&cluster)
+    };
+    assert_eq!(count_entries_after_cycle(100), count_entries_after_cycle(200));
+}
+
+#[test]
+fn full_roster_applies_every_lapse_and_removal() {
+    let mut cluster = Cluster::create(1, 1);
+    cluster.run_command("credential create membership --channel news");
+    cluster.write_file("membership.tokens", TOKEN);
+    cluster.relays[0].start_process("");
+    let (admin, node) = (connect_admin(&cluster, "administrator.key"), &cluster.roster[0]);
+    let identity = PrivateKey::load(node.workspace.get_path("node.key")).unwrap().0;
+    let config = RosterConfig { max_entry_count: 100, ..RosterConfig::new(identity, admin.trust().clone()) };
+    let config = ServerConfig { node: config, database_path: node.workspace.get_path("roster.redb") };
+    let (socket, handle) = (Socket::bind(node.address).unwrap(), ServerHandle::default());
+    let server_handle = handle.clone();
+    let server = std::thread::spawn(move || blindrelay_roster::server::run(config, socket, &server_handle));
+    let fill_roster = |entry_count| {
+        let create_entry = |index| (SubscriberId([index as u8; 16]), Register::removed(Serial(1)));
+        let entries = (count_entries(&cluster)..entry_count).map(create_entry).collect();
+        block_on(admin.write_registers(StreamId([9; 16]), entries)).unwrap();
+    };
+
+    let service = Instance::start(&cluster, "");
+    service.process.wait_for_stderr("serving");
+    let names = ["reserve", "new", "replaced", "removed", "early"];
+    names.iter().for_each(|name| _ = service.set_status(name, "active", 100));
+    service.replace_link("replaced", 100).unwrap();
+    service.set_status("early", "active", get_now().wall.0 + 300);
+    fill_roster(90);
+    let request = json!({ "email": "unknown@example.org", "status": "active", "event_time": 100 });
+    assert_eq!(service.post_json("status", request).1["code"], "roster_full");
+    assert_eq!(service.set_status("reserve", "lapsed", 200), "lapsed");
+    fill_roster(100);
+    assert!(service.get_link("new").is_ok());
+    for name in ["new", "new", "replaced"] {
+        assert_eq!(service.set_status(name, "lapsed", 200), "lapsed", "{name}");
+    }
+    cluster.run_command("subscriber remove removed@example.org early@example.org --channel news");
+    for name in names {
+        assert_eq!(service.set_status(name, "active", 100), "lapsed", "{name}");
+        let states = block_on(admin.read_states(admin.get_channel("news"), &[format!("{name}@example.org")]));
+        assert_eq!(states.unwrap(), [blindrelay_client::admin::SubscriberState::Removed], "{name}");
+    }
+    handle.stop();
+    server.join().unwrap().unwrap();
+}

@@ -1,0 +1,73 @@
+//! A roster, a list and links that the release 0.4.0 wrote, in `tests/samples/`. The keys are public and protect nothing.
+//!
+//! Each name in `members.json` tells the member's history, and has what 0.4.0 last answered to a request for the link.
+
+use std::collections::BTreeMap;
+
+use blindrelay_roster::storage::DiskStorage;
+use serde_json::Value;
+
+use super::client::{Instance, TOKEN, block_on, connect_admin, is_link_admitted_now};
+use crate::recovery::format_states;
+use crate::support::{Cluster, Workspace};
+
+/// What `subscriber list` of 0.4.0 showed.
+const EXPECTED_STATES: &str = "early-removed removed, imported-removed removed, imported-replaced active, imported active, \
+    lapsed-readmitted active, lapsed-removed removed, removed-activated active, removed-readmitted active, \
+    removed removed, replaced-removed removed";
+
+/// Returns the sample's organization with new nodes. A copied database counts as lost, so its entries are written to a new one.
+fn start_sample() -> Cluster {
+    let sample = Workspace::new();
+    for entry in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/samples/release-0.4.0")).unwrap() {
+        let entry = entry.unwrap();
+        std::fs::copy(entry.path(), sample.get_path(entry.file_name().to_str().unwrap())).unwrap();
+    }
+    let mut cluster = Cluster::create(1, 1);
+    for name in ["manifest", "reporter.key"] {
+        std::fs::remove_file(cluster.get_path(name)).unwrap();
+    }
+    for (path, contents) in sample.read_files() {
+        cluster.write_file(path.file_name().unwrap().to_str().unwrap(), contents);
+    }
+    cluster.write_file("membership.tokens", TOKEN);
+    // Until the roster has the list's removals, `status` reports them as lost.
+    std::fs::remove_file(cluster.get_path("news.subscribers")).unwrap();
+    cluster.run_command("manifest sign hosts.txt --first-version");
+    cluster.run_command("channel create news");
+    cluster.iter_nodes().for_each(|node| cluster.copy_manifest(node));
+    cluster.start_nodes("");
+    let admin = connect_admin(&cluster, "administrator.key");
+    for entry in DiskStorage::open(&sample.get_path("roster.redb")).unwrap().1.entries.into_values() {
+        block_on(admin.write_registers(entry.channel, vec![(entry.subscriber, entry.register)])).unwrap();
+    }
+    cluster.write_file("news.subscribers", sample.read_file("news.subscribers"));
+    cluster
+}
+
+#[test]
+fn members_of_release_0_4_keep_their_statuses_and_links() {
+    let cluster = start_sample();
+    let (service, _publisher) = (Instance::start(&cluster, ""), cluster.start_publisher("--video-kbps 0"));
+    let members: BTreeMap<String, Value> = serde_json::from_str(&cluster.read_file("members.json")).unwrap();
+    let get_secret = |answer: &str| answer.rsplit('#').next().unwrap().to_owned();
+    for (name, member) in &members {
+        let answer = service.get_link(name);
+        let expected_answer = member["answer"].as_str().unwrap();
+        assert_eq!(get_secret(answer.as_ref().unwrap_or_else(|code| code)), get_secret(expected_answer), "{name}");
+        assert!(answer.is_err() || is_link_admitted_now(&cluster, expected_answer), "{name}");
+        for link in member["void_links"].as_array().unwrap() {
+            assert!(!is_link_admitted_now(&cluster, link.as_str().unwrap()), "{name}");
+        }
+    }
+    assert_eq!(format_states(&cluster), EXPECTED_STATES);
+
+    // A lapse yields to any later event, and a command's removal only to one after its own time.
+    for name in members.keys() {
+        let expected_status = if name.ends_with("removed") { "lapsed" } else { "active" };
+        assert_eq!(service.set_status(name, "active", 1000), expected_status, "{name}");
+        let time = blindrelay_net::get_now().wall.0;
+        assert_eq!(service.set_status(name, "active", time), "active", "{name}");
+        assert_eq!(service.set_status(name, "lapsed", time), "lapsed", "{name}");
+    }
+}

@@ -1,0 +1,86 @@
+//! The steps of an issue and a removal that the membership service takes one at a time.
+
+use blindrelay_proto::{Serial, StreamId, SubscriberId, TicketFile, UnixTime};
+
+use super::tickets::TicketRequest;
+use super::{Admin, AdminError, Register};
+
+impl Admin {
+    /// Like [`read_registers`](Self::read_registers), in one round trip. A result may be on a minority only, so use it
+    /// only to check that registers still have values that are known to be stored.
+    pub async fn peek_registers(&self, channel: StreamId, ids: Vec<SubscriberId>) -> Result<Vec<Register>, AdminError> {
+        self.roster.peek_registers(self.timeout, channel, ids).await
+    }
+
+    /// Raises the registers of `channel` to `entries`, without reading them first.
+    pub async fn write_registers(
+        &self,
+        channel: StreamId,
+        entries: Vec<(SubscriberId, Register)>,
+    ) -> Result<(), AdminError> {
+        self.roster.write_registers(self.timeout, channel, entries).await
+    }
+
+    /// Returns this host's time, unless it differs from that of every roster node that has answered a read: then the nearest node's.
+    pub async fn get_roster_time(&self) -> Result<UnixTime, AdminError> {
+        Ok(UnixTime(self.roster.get_corrected_time().await?.as_secs()))
+    }
+
+    /// Voids the tickets up to `serial` that the release 0.1.0 issued for other spellings of `name`.
+    pub async fn remove_aliases(&self, channel: StreamId, name: &str, serial: Serial) -> Result<(), AdminError> {
+        let mut ids = self.list_pseudonyms(name)?;
+        let canonical = ids.remove(0);
+        ids.extend(self.roster.read_aliases(self.timeout, channel).await?.get_aliases(&canonical));
+        self.roster.remove_ids(self.timeout, channel, ids, serial).await.map(drop)
+    }
+
+    /// Waits until a removal up to `serial` may be confirmed.
+    pub async fn wait_for_removal_serial(&self, serial: Serial) -> Result<(), AdminError> {
+        Ok(self.roster.wait_for_removal_serial(serial).await?)
+    }
+
+    /// Returns the ticket of `id` with `serial`, once the roster's time has reached that. The roster must record the issue.
+    pub async fn sign_ticket(
+        &self,
+        channel: StreamId,
+        id: SubscriberId,
+        serial: Serial,
+        gap_serial: Serial,
+        expiry: UnixTime,
+    ) -> Result<TicketFile, AdminError> {
+        self.check_expiry(expiry)?;
+        self.roster.check_ticket_serial(serial, gap_serial).await?;
+        self.roster.wait_for_ticket_serial(serial).await?;
+        let batch = self.create_batch(channel, expiry, Vec::new()).await?;
+        Ok(batch.sign_ticket(TicketRequest { id, serial, public_key: None }))
+    }
+
+    /// Returns the highest serial of [`record_link`](Self::record_link) with this credential, or 0.
+    pub async fn read_link_serial(&self, channel: StreamId, id: SubscriberId) -> Result<Serial, AdminError> {
+        self.roster.read_link_serial(self.timeout, channel, self.get_signing_key(), id).await
+    }
+
+    /// Records a ticket of `id` with `serial` for [`read_renewals`](Self::read_renewals), in one entry for all serials.
+    /// Every call with this credential must have the same `expiry`.
+    pub async fn record_link(
+        &self,
+        channel: StreamId,
+        id: SubscriberId,
+        serial: Serial,
+        expiry: UnixTime,
+    ) -> Result<(), AdminError> {
+        self.roster.record_link(self.timeout, channel, self.get_signing_key(), (id, serial), expiry).await
+    }
+
+    /// Returns the latest expiry that any issuer has recorded for each of `subscribers`, given with a next serial.
+    /// The tickets of [`record_link`](Self::record_link) do not count.
+    pub async fn read_ticket_expiries(
+        &self,
+        channel: StreamId,
+        subscribers: &[(SubscriberId, Serial)],
+    ) -> Result<Vec<Option<UnixTime>>, AdminError> {
+        let issuers = self.roster.list_issuers(self.timeout, channel).await?;
+        let renewals = self.roster.read_issuer_renewals(self.timeout, channel, &issuers, subscribers).await?;
+        Ok(renewals.into_iter().map(|renewal| renewal.expiry.max(renewal.unconfirmed_expiry)).collect())
+    }
+}

@@ -1,0 +1,41 @@
+# Removal records instead of a lease
+
+**Problem.** The [membership service](membership-service.md) and the commands wrote the same removal, and the service told them apart by comparing serials with a lease on wall clocks.
+That inference was patched four times, and [still let a confirmed removal be undone](bug-removal-undone-by-service.md).
+
+| Option | Outcome |
+| --- | --- |
+| A command writes a lapse event | Not built. It is a third entry for each removal, and `subscriber readmit` could not undo it |
+| A removal announces its serial, and every later request completes it | Not built. A delayed lapse announces after a newer activation has returned its link, which the next request then voids |
+| A newer activation completes or aborts the announcement | Not built. Two instances must agree on which, and that is consensus: with registers it takes rounds without a bound |
+| The announcement stays undecided, and later links take a serial above it | Chosen. The link is valid whether or not the removal ever lands |
+
+**The design** is in [the protocol](../docs/protocol-roster.md#members). The removal bound, which a removal wrote anyway, is now the command's record, and the service no longer writes it for
+itself. The service announces each serial that it will revoke or issue, looks again, and only then writes, with values that are already fixed. So each write is harmless at any later time.
+
+**An activation outranks a removal only when it is new.** One that the roster already has preceded the removal, whatever its time says. That replaces the record of early activations, and needs no clock.
+
+**Snapshots.** Fields in four tables cannot be read atomically, and the first drafts needed a different order of reads for each rule. Registers only rise, so two equal reads are a snapshot.
+The second needs only one round, because the values that it confirms are known to be stored.
+
+**A refused request changes nothing.** Only an event completes an interrupted removal. A request for a link used to, which voided a link with a 409 after a rollback.
+
+**The model** runs the real planner, and the command's real rule, with each write landing on its own. It ports 0.4.0's request, which fails five known races.
+All paths of two tasks, of those races and of the recovery run in CI, with random paths of three tasks. It found these faults in the first version:
+
+| Fault | Fix |
+| --- | --- |
+| Two deliveries of one activation outranked a removal with different bounds, and one voided the other's link | The revocable serial is written before the record |
+| A list restored a removal between a resent renewal's steps, and the member lapsed | A removal from before the loss is ordered by its time |
+| A list found the record before the activation, and repeated a removal that the activation outranked | After a loss, the activation is written first |
+| A request came between a list's check and its restoration, which then had no effect | `sync` checks again after it has restored |
+| One request gave a restored removal its record while another's readmission was in flight | That check and the status also compare the record with the issued serial |
+
+The model has one register for each field. It omits the quorums, aliases, expiries, a full roster and a loss during a request.
+
+## Cost
+
+- Once a loss is accepted, every member needs a new link, and a member with an activation loses imported tickets too.
+- A lapse that a full roster cannot store counts at the present time, so it also refuses a delayed renewal.
+- The service does not write the bound that administrators' issues read. So an interrupted lapse that lands late can void a ticket of `add --reissue`.
+- Roster nodes must be upgraded before the service, which reads the administrators' renewals. No file format has changed: the tables have new keys and states, and the old ones are still read.
