@@ -12,3 +12,4 @@ A model that tested the pages found these.
 | A shown question left 22 px of picture on a phone held sideways | The picture was the only part that shrank | A low window has the question beside the picture, and a narrow one scrolls | The same |
 | Three long captions covered the picture | Only their number was limited | Older ones go above 200 characters in all | `viewer-units.test.js` |
 | `C` turned captions off before their button existed, and a pasted link with `#top` was "damaged" | The key clicked a hidden button, and the field cut at the last `#` | Both follow what the page and the address bar do | `states.test.js` |
+| A viewer who reloaded counted twice for 5 s, and one who left counted as stalled | The browser ended the worker before it had sent its goodbye | `pagehide` waits 50 ms, which each reload now costs | `studio-broadcast.test.js` |

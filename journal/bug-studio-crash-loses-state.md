@@ -9,7 +9,7 @@ Both are now records of the credential's IndexedDB store, written in strict tran
 
 | Case | Decision | The option that lost |
 | --- | --- | --- |
-| The session cannot be written | The record is deleted. A credential without a session opens off air, muted and without a camera | Keeping the old record, which may lack a mute |
+| The session cannot be written | A marker in the Cache API is removed. Without it the studio opens off air, muted and without a camera | Deleting the record. It passed with a simulated quota, but on a really full disk Chromium failed the deletion too, and resumed unmuted |
 | A crash within the milliseconds of a mute's write | The mute acts at once. The passphrase form states the devices with which the broadcast continues | Muting after every crash changes what the editor chose, and delaying the mute is worse |
 | "Open the studio" instead of resuming | Mute and camera-off stay | Resetting them, as before |
 | The session of 0.4.0 | Its notes and device IDs are kept. A broadcast resumes only if the service worker still holds the key, which proves that the browser did not crash | Trusting it always |

@@ -17,6 +17,8 @@ import { findZone } from "./viewer/settings.js";
 import { getText, translatePage } from "./viewer/texts.js";
 
 const PAGE_UPDATE_INTERVAL_MS = 250;
+/** The time that the worker of a closing page gets to tell its relay, which otherwise counts the viewer until a timeout. */
+const LEAVE_DURATION_MS = 50;
 /** @type {Record<string, string>} */
 const CARRIER_TEXTS = { webtransport: "WebTransport (UDP)", websocket: "WebSocket (TCP)" };
 
@@ -263,7 +265,12 @@ getElement("ticket", HTMLTextAreaElement).onkeydown = (event) => {
   }
 };
 addEventListener("hashchange", () => location.reload());
-addEventListener("pagehide", () => sendCommand({ type: "leave" }));
+addEventListener("pagehide", () => {
+  sendCommand({ type: "leave" });
+  // The browser ends the worker when this handler returns.
+  const deadline = performance.now() + (state.isFinal ? 0 : LEAVE_DURATION_MS);
+  while (performance.now() < deadline);
+});
 // A page that returns from the back-forward cache has left the broadcast.
 addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
 document.documentElement.classList.toggle("embedded", IS_EMBEDDED);

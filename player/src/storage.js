@@ -61,11 +61,6 @@ export function saveRecord(record, key = RECORD_KEY) {
   return runTransaction((store) => store.put(record, key));
 }
 
-/** @param {string} key */
-export function deleteRecord(key) {
-  return runTransaction((store) => store.delete(key));
-}
-
 export function deleteAllRecords() {
   return runTransaction((store) => store.clear());
 }

@@ -114,3 +114,18 @@ test("muting an asker deletes no question, and a refused Lock keeps the key", as
   studio.page.on("dialog", (dialog) => dialog.accept());
   await studio.reloadPage();
 });
+
+test("a viewer who reloads is counted once", async (context) => {
+  const cluster = await startStudioCluster(context);
+  // A loaded machine runs the worker late.
+  cluster.scriptConstants = { LEAVE_DURATION_MS: 2000 };
+  const studio = (await StudioPage.openStudio(browser, cluster)).closeAfter(context);
+  const player = await openPlayer(context, browser, await cluster.createLink("ada"));
+  await studio.goLive();
+  await studio.waitForText("#viewer-count", "1");
+  await player.page.reload();
+  for (let index = 0; index < 4; index++) {
+    await player.waitForProgress();
+    assert.notEqual(await studio.page.innerText("#viewer-count"), "2");
+  }
+});

@@ -74,15 +74,8 @@ test("without free storage a question gets no receipt, and a reload does not und
   const studio = await StudioPage.openStudio(await profile.startBrowser(), cluster);
   const player = await openPlayer(context, playerBrowser, await cluster.createLink("ada"));
   await studio.goLive();
-  // A browser aborts the transaction that exceeds its quota.
-  await studio.page.evaluate(() => {
-    const { put } = IDBObjectStore.prototype;
-    IDBObjectStore.prototype.put = function (/** @type {unknown[]} */ ...args) {
-      const request = Reflect.apply(put, this, args);
-      this.transaction.abort();
-      return request;
-    };
-  });
+  // On a full disk a browser aborts every transaction that writes, even a deletion.
+  await studio.page.evaluate(() => (IDBTransaction.prototype.commit = IDBTransaction.prototype.abort) && undefined);
   await studio.pressButton("Mute");
   await studio.waitForText("#storage-notice", "does not store");
   await askQuestion(player, "Who signed it?", "in the queue");
@@ -96,7 +89,6 @@ test("without free storage a question gets no receipt, and a reload does not und
   await studio.waitForState("ready", "Off air");
   assert.deepEqual(await listDeviceLabels(studio), ["Unmute", "Turn on camera"]);
   await studio.pressButton("Announce");
-  await studio.replaceBroadcast();
   await player.waitForText("#question-state", "has received");
 });
 
@@ -112,9 +104,10 @@ test("the session of 0.4.0 is migrated, and opens off air, muted and without a c
   await studio.waitForState("locked", "Your broadcast was interrupted");
   // The sealed notes depend on the cluster's credential, and their format is that of 0.4.0.
   await studio.page.evaluate(async (url) => {
-    const { deleteRecord, loadRecord } = await import(url);
+    const { deleteAllRecords, loadRecord, saveRecord } = await import(url);
     const [{ incarnationNumber }, { sealedNotes }] = await Promise.all(["session", "notes"].map(loadRecord));
-    await Promise.all(["session", "notes"].map(deleteRecord));
+    const credential = await loadRecord();
+    await Promise.all([deleteAllRecords(), saveRecord(credential), caches.delete("blindrelay")]);
     const devices = { microphoneId: "", cameraId: "", isMuted: false, videoKind: "camera" };
     const times = { saveTime: Date.now(), liveTime: Date.now() };
     localStorage.session = JSON.stringify({

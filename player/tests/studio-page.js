@@ -68,11 +68,6 @@ export class StudioPage extends CallPage {
     await this.waitForState("live", "On air");
   }
 
-  async replaceBroadcast() {
-    await this.waitForState("occupied", "Another broadcast is running on this channel");
-    await this.pressButton("Replace it");
-  }
-
   async endBroadcast() {
     await this.pressButton("End");
     await this.pressButton("End the broadcast");

@@ -2,8 +2,9 @@
 
 /** @import { DeviceChoices } from "../call/device-controls.js" */
 
-import { deleteRecord, loadRecord, saveRecord } from "../storage.js";
+import { loadRecord, saveRecord } from "../storage.js";
 import { getHeldKey } from "./held-key.js";
+import { hasSessionMarker, setSessionMarker } from "./session-marker.js";
 
 const SESSION_KEY = "session";
 const NOTES_KEY = "notes";
@@ -11,8 +12,6 @@ const NOTES_KEY = "notes";
 const MAX_INTERRUPTION_MS = 3_600_000;
 /** An unchanged session is stored again after this long, which renews its `saveTime`. */
 const SAVE_INTERVAL_MS = 60_000;
-/** The devices of a session that is lost, or that may be out of date. */
-const CLOSED_DEVICES = { isMuted: true, videoKind: undefined };
 
 /**
  * @typedef {object} Session
@@ -44,30 +43,30 @@ export function hasStorageFailure() {
 }
 
 /** Returns version 1, which is in `localStorage` together with the notes. */
-async function loadVersion1() {
-  let stored;
+function loadVersion1() {
   try {
-    stored = JSON.parse(localStorage.getItem(SESSION_KEY) ?? "null");
+    return JSON.parse(localStorage.getItem(SESSION_KEY) ?? "null");
   } catch {
     return undefined;
   }
-  // A crash loses the last changes of `localStorage`. A held key proves that there was none.
-  if (stored && stored.mode !== "idle" && !(await getHeldKey())) {
-    Object.assign(stored, { mode: "idle", devices: { ...stored.devices, ...CLOSED_DEVICES } });
-  }
-  return stored;
 }
 
 /** Fills `session` and `loadedNotes`. Throws the name of a state. */
 export async function loadSession() {
   const [credential, stored, notes] = await Promise.all([loadRecord(), loadRecord(SESSION_KEY), loadRecord(NOTES_KEY)]);
-  const { sealedNotes, ...version1 } = (stored && notes ? undefined : await loadVersion1()) ?? {};
-  Object.assign(session.devices, credential && CLOSED_DEVICES);
+  const { sealedNotes, ...version1 } = loadVersion1() ?? {};
   Object.assign(session, stored ?? version1, { version: 2 });
+  loadedNotes = notes?.sealedNotes ?? sealedNotes ?? "";
+  // A crash loses the last changes of version 1, and a held key proves that there was none. An idle one resumed nothing.
+  const isCurrent = stored
+    ? await hasSessionMarker()
+    : version1.mode === "idle" || (version1.mode && (await getHeldKey()));
+  if (!isCurrent && (credential || stored || version1.mode)) {
+    Object.assign(session, { mode: "idle", devices: { ...session.devices, isMuted: true, videoKind: undefined } });
+  }
   if (Date.now() >= session.saveTime + MAX_INTERRUPTION_MS) {
     session.mode = "idle";
   }
-  loadedNotes = notes?.sealedNotes ?? sealedNotes ?? "";
 }
 
 /**
@@ -95,10 +94,7 @@ export async function updateSession(changes) {
   const text = JSON.stringify({ ...Object.assign(session, changes), saveTime: 0 });
   if (text !== writtenText || failedKeys.has(SESSION_KEY) || Date.now() >= session.saveTime + SAVE_INTERVAL_MS) {
     [writtenText, session.saveTime] = [text, Date.now()];
-    if (!(await storeRecord(SESSION_KEY, session))) {
-      // The previous record may lack a mute or an end. A deletion needs no free space.
-      await deleteRecord(SESSION_KEY).catch(() => {});
-    }
+    await setSessionMarker(await storeRecord(SESSION_KEY, session));
   }
 }
 
