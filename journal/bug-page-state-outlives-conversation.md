@@ -12,6 +12,7 @@
 | Call did nothing after one failed request | The rejected promise of the audio worklet was kept | The page says so, and the next press creates a new audio context |
 | After a desk's crash, the source read "Reconnecting", and a guest "You are on air", without an end | The call never timed out at the caller | The guest's page says that the studio does not answer. After 17 s the page dials anew, and so learns that the other party is offline |
 | A backup lacked the unconfirmed invites | It was the stored list of confirmed ones | It holds both, and an empty one is refused |
+| A second tab called a locked desk open, and a trial's link did nothing after Lock | The tab knew only who held the storage, and ignored `hashchange` | An open credential holds a second Web Lock, and a new fragment reloads a page that is not open |
 
 Reading the code showed two more ways for input to reach the next caller: a message that was refused just as its call ended returned to the field, and
 a file picker could outlast its call. Both now check the conversation's index.

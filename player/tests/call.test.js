@@ -196,6 +196,12 @@ test("the two links of `dev` make a call", async (context) => {
   const desk = (await CallPage.open(reporterBrowser, result.desk_link, PHONE)).closeAfter(context);
   await desk.waitForState("demo", "A desk for a trial");
   await desk.pressButton("Open the desk");
+  await desk.pressButton("Lock");
+  await desk.waitForState("set-up", "Set up your desk");
+  await desk.page.goto(result.desk_link);
+  await desk.waitForState("demo", "A desk for a trial");
+  assert.equal(new URL(desk.page.url()).hash, "");
+  await desk.pressButton("Open the desk");
   const source = (await CallPage.open(sourceBrowser, result.call_link, PHONE)).closeAfter(context);
   await source.connectCall(desk, "source");
   await Promise.all([source.pressButton("Turn on camera"), desk.pressButton("Turn on camera")]);

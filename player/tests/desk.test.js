@@ -85,6 +85,10 @@ test("the desk stores only ciphertext, and lost or imported state accepts nobody
   Object.values(record.lists).forEach((text) => assert.match(text, /^blindrelay-invite-list-\d-sealed-/));
 
   await desk.pressButton("Lock");
+  await desk.waitForState("locked", "Your desk is locked");
+  const [otherTab] = await Promise.all([desk.page.waitForEvent("popup"), desk.page.evaluate(() => void open("/"))]);
+  await new CallPage(otherTab).waitForState("other-tab-locked", "This page is locked in another tab");
+  await otherTab.close();
   await unlockDesk(desk, "incorrect horse");
   await desk.waitForText("#gate-notice", "The passphrase is incorrect");
   await unlockDesk(desk, PASSPHRASE);

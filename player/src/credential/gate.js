@@ -11,6 +11,8 @@ import { deleteAllRecords, loadRecord, lockRecord } from "../storage.js";
 import { showCredentialNotices } from "./notices.js";
 import { readRecordFile } from "./record-file.js";
 
+/** A tab holds this Web Lock while its stored credential is open. */
+const OPEN_LOCK_NAME = "open-credential";
 const LOCK_QUESTION =
   "Lock this page? That interrupts any call or broadcast, and discards messages and whatever is unsaved.";
 const FIELDS_MARKUP = /* HTML */ `
@@ -61,6 +63,8 @@ export class CredentialGate {
       event.preventDefault();
       this.#submitForm(event.submitter?.id);
     };
+    // A trial's link that is opened in this tab changes only the fragment, which the page reads when it loads.
+    addEventListener("hashchange", () => (this.#form.hidden ? takeFragment() : location.reload()));
     getElement("forget", HTMLElement).onclick = async () => {
       if (confirm(page.removalQuestion)) {
         localStorage.clear();
@@ -130,7 +134,8 @@ export class CredentialGate {
       return "demo";
     }
     if (!(await lockRecord())) {
-      return "other-tab";
+      const { held = [] } = await navigator.locks.query();
+      return held.some(({ name }) => name === OPEN_LOCK_NAME) ? "other-tab" : "other-tab-locked";
     }
     this.#heldKey = await this.#page.getHeldKey?.();
     return loadRecord().then((record) => (!record ? "set-up" : this.#heldKey ? "unlocked" : "locked"), String);
@@ -157,6 +162,9 @@ export class CredentialGate {
     // A trial's credential is short-lived, and is not stored.
     if (document.body.dataset.state !== "demo") {
       showCredentialNotices(this.#worker);
+      await new Promise((resolve) =>
+        navigator.locks.request(OPEN_LOCK_NAME, () => new Promise(() => resolve(undefined))),
+      );
     }
     await this.#page.handleOpened(hasReadableInvites, buttonId);
     setShown("gate", false);

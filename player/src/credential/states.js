@@ -13,6 +13,10 @@ export const CREDENTIAL_STATE_TEXTS = {
     "This site is not set up",
     `The file “settings.json” must have a callUrl on another origin. ${TELL_OPERATOR}`,
   ],
+  "other-tab-locked": [
+    "This page is locked in another tab",
+    "Nobody can reach you until you open it there. You can also close that tab, and reload this one.",
+  ],
   "storage-failed": ["This browser does not let the page store its data", "Allow site data, or free some disk space."],
   "access-expired": ["Your credential has expired", `${ASK_OPERATOR} If it is new, check this device’s date and time.`],
   "credential-revoked": ["Your credential was revoked", ASK_OPERATOR],

@@ -27,6 +27,8 @@ function describeValidity({ expiryMs, isConfirmed }) {
 export class InviteView {
   /** The URL of the sources' page. */
   callUrl = "";
+  /** A trial stores nothing, so its link brings its invite back. */
+  isTrial = false;
   /**
    * By identifier. A revoked invite keeps its name here, for the list of calls.
    * @type {Map<string, string>}
@@ -141,8 +143,9 @@ export class InviteView {
       const newName = prompt("The invite’s new name", name)?.trim();
       await (newName && newName !== name && this.#worker.callMethod("renameInvite", name, newName));
     };
+    const period = this.isTrial ? "until the trial is opened again" : "for good";
     const revokeInvite = async () =>
-      confirm(`Revoke the invite “${name}”? Its link stops working for good, and a call under it ends.`) &&
+      confirm(`Revoke the invite “${name}”? Its link stops working ${period}, and a call under it ends.`) &&
       this.#worker.callMethod("revokeInvite", name);
     const buttons = createElement(
       "div",

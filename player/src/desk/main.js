@@ -22,6 +22,7 @@ const gate = new CredentialGate(worker, {
   startAudio: () => line.panel.devices.startAudio(),
   async handleOpened(hasReadableInvites) {
     invites.callUrl = gate.callUrl;
+    invites.isTrial = document.body.dataset.state === "demo";
     await invites.showInvites(hasReadableInvites ? "" : describeError("lost-list"));
     await worker.callMethod("startListener");
     setShown("enable-notifications", globalThis.Notification?.permission === "default");
