@@ -55,9 +55,13 @@ test("a late Hang up declines nobody, and no double click undoes its first click
   await desk.waitForState("ringing", "Ben is calling");
   await clickHangUp();
   await resumeClock();
-  const clickDecline = await desk.aimAtButton("Decline");
-  await desk.pressButton("Accept");
+  // At the end of the page, any element that shrinks moves those above it.
+  await desk.page.evaluate(() => scrollTo(0, document.documentElement.scrollHeight));
+  const [clickAccept, clickDecline] = [await desk.aimAtButton("Accept"), await desk.aimAtButton("Decline")];
+  const declineBox = await desk.page.locator("#hang-up").boundingBox();
+  await clickAccept();
   await desk.waitForState("connected", "Ben");
+  assert.deepEqual(await desk.page.locator("#hang-up").boundingBox(), declineBox);
 
   // "Hang up" has just replaced "Decline", and acts at once.
   await clickDecline(2);

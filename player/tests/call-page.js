@@ -158,7 +158,9 @@ export class CallPage extends PlayerPage {
    */
   async aimAtButton(name) {
     const button = this.page.getByRole("button", { name, exact: true });
-    await button.click({ trial: true });
+    // Unlike a trial click, this never scrolls a visible button.
+    await waitUntil(() => button.isEnabled(), Boolean);
+    await button.scrollIntoViewIfNeeded();
     const { x = 0, y = 0, width = 0, height = 0 } = (await button.boundingBox()) ?? {};
     return async (clickCount = 1) => {
       await this.page.mouse.move(x + width / 2, y + height / 2);
