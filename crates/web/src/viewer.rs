@@ -94,6 +94,7 @@ impl Viewer {
         let state = match self.node.ask_question(self.driver.get_now(), text).err()? {
             AskError::Text(_) => "invalid",
             AskError::Closed => "closed",
+            AskError::Muted => "muted",
             _ => "too-frequent",
         };
         Some(state.to_owned())

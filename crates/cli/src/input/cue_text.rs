@@ -5,7 +5,7 @@ use fasrt::vtt::cue::{CueParser, CueToken, Tag};
 /// Returns `body` without its markup and its empty rows. A ruby annotation follows its base in parentheses.
 pub fn convert_to_plain_text(body: &str) -> String {
     let (mut text, mut is_in_annotation) = (String::new(), false);
-    for token in CueParser::new(&escape_stray_brackets(body)) {
+    for token in CueParser::new(&escape_stray_brackets(body.trim_end())) {
         match token {
             CueToken::Text(part) => text.push_str(part.normalize()),
             CueToken::StartTag { tag: Tag::RubyText, .. } if !is_in_annotation => {

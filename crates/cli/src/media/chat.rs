@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use blindrelay_client::node::audience::normalize_line;
 use blindrelay_client::node::chat::MAX_TEXT_LENGTH;
 use blindrelay_client::sdk::check_file;
 use blindrelay_client::store::StagedFile;
@@ -271,7 +272,9 @@ fn prepare_directory(directory: &Path) -> Result<()> {
 fn print_text(output: Output, text: String, unwritten_count: Arc<AtomicUsize>) -> impl Future<Output = bool> + use<> {
     unwritten_count.fetch_add(1, Ordering::SeqCst);
     let (receipt, is_written) = Receipt::create_with_future(move || _ = unwritten_count.fetch_sub(1, Ordering::SeqCst));
-    let line = output.format_notice(json!({ "event": "text", "text": text }), format_args!("text: {text}"));
+    // A direction override would reorder the terminal's line.
+    let shown_text = normalize_line(&text, usize::MAX).unwrap_or_default();
+    let line = output.format_notice(json!({ "event": "text", "text": text }), format_args!("text: {shown_text}"));
     standard_error::write_payload_line(line, receipt);
     async { tokio::time::timeout(LINE_TIMEOUT, is_written).await == Ok(true) }
 }

@@ -19,6 +19,7 @@ use super::source::{SenderRole, Source, SourceOptions};
 use super::totals::Totals;
 use crate::context::{Context, MANIFEST_PATH};
 use crate::failure::{FailureKind, classify_refusal, failure};
+use crate::output::Output;
 
 /// After the end of its input, a broadcast lasts until it is this old, so that waiting viewers can finish their handshakes.
 const MIN_BROADCAST_DURATION: Duration = Duration::from_secs(3);
@@ -73,6 +74,8 @@ pub async fn publish_channel(context: &Context, options: PublishOptions) -> Resu
         needs_vacancy,
         vacancy_deadline: Cell::new(None),
         live_since: OnceCell::new(),
+        is_standby: Cell::new(options.standby),
+        output: context.output,
     };
     let session = async {
         tokio::select! {
@@ -94,6 +97,8 @@ struct PublishClient {
     /// Is set while the roster reports no vacancy.
     vacancy_deadline: Cell<Option<Instant>>,
     live_since: OnceCell<Instant>,
+    is_standby: Cell<bool>,
+    output: Output,
 }
 
 impl PublishClient {
@@ -107,6 +112,7 @@ impl PublishClient {
                            to take over, pass --input synthetic, or name the media with --input or --input-command";
             return Update::State(State::ended(message, Some(FailureKind::InvalidInput)));
         }
+        self.is_standby.set(state == PublisherState::Standby);
         let is_waiting = self.needs_vacancy && state == PublisherState::Standby;
         self.vacancy_deadline.set(is_waiting.then(|| Instant::now() + VACANCY_TIMEOUT));
         if state == PublisherState::Live {
@@ -131,6 +137,10 @@ impl Client for PublishClient {
                 self.audience.moderator.handle_question_arrival();
                 Update::Unknown
             }
+            PublisherEvent::CaptionExpired { .. } if !self.is_standby.get() => {
+                self.output.print_warning("dropped a caption: it has ended before any relay confirmed it");
+                Update::Unknown
+            }
             _ => Update::Unknown,
         })
     }
@@ -147,6 +157,11 @@ impl Client for PublishClient {
         let result = self.publisher.send_renditions(frames, capture_time).await;
         captions.handle_sent_frame();
         result
+    }
+
+    async fn stop_rendition(&self, rendition: u8) {
+        // This fails only if the publisher has ended, which the session reports.
+        let _ = self.publisher.stop_rendition(rendition).await;
     }
 
     async fn wait_for_delivery(&self) {

@@ -76,6 +76,7 @@ pub async fn watch_channel(context: &Context, options: WatchOptions) -> Result<(
             viewer,
             audience: ViewerAudience::new(options.audience, context.output),
             output: context.output,
+            has_output: !sink.is_discarding(),
             position_file: position_file.into(),
             events: RefCell::default(),
         },
@@ -111,6 +112,7 @@ struct WatchClient {
     viewer: Viewer,
     audience: ViewerAudience,
     output: Output,
+    has_output: bool,
     position_file: RefCell<Option<PositionFile>>,
     /// Events whose position is saved.
     events: RefCell<VecDeque<ViewerEvent>>,
@@ -148,7 +150,8 @@ impl WatchClient {
 
 impl Client for WatchClient {
     fn get_unreached_message(&self) -> Option<&'static str> {
-        Some("no frame arrived")
+        // A run that only asks needs no frame, and may precede the first.
+        (self.has_output || !self.audience.has_delivered_question()).then_some("no frame arrived")
     }
 
     async fn next_update(&self) -> Option<Update> {

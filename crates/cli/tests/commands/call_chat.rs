@@ -4,7 +4,7 @@ use std::io::Write;
 
 use blindrelay_net::process::Signal;
 
-use crate::support::Cluster;
+use crate::support::{BINARY, Cluster, Process};
 
 #[test]
 fn text_and_files_arrive_whole_under_new_names_despite_loss() {
@@ -22,6 +22,15 @@ fn text_and_files_arrive_whole_under_new_names_despite_loss() {
     assert_eq!(caller.get_events("delivered").len(), 3);
     assert!(std::fs::read(cluster.get_path("inbox/2-memo.pdf")).unwrap() == contents);
     assert_eq!([cluster.read_file("inbox/memo.pdf"), cluster.read_file("inbox/empty")], ["earlier", ""]);
+}
+
+#[test]
+fn printed_text_has_no_direction_override() {
+    let cluster = Cluster::start(1, 1);
+    cluster.run_command("invite create source --output source.invite");
+    let listener = Process::spawn(&mut cluster.create_command(BINARY, "call listen --answer automatic"));
+    cluster.spawn_process("call dial source.invite --send-text photo\u{202e}gpj.exe").assert_exit(0);
+    listener.wait_for_stderr("text: photo gpj.exe");
 }
 
 #[test]

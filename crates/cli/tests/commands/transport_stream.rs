@@ -192,3 +192,25 @@ fn late_reporter_gets_a_file_whole_and_a_live_stream_from_a_keyframe() {
     assert_eq!(unpaced, [paced.iter().sum(), 0, 0], "{paced:?}");
     assert!(paced[1] >= 100, "{paced:?}");
 }
+
+#[test]
+fn viewer_loses_no_picture_when_the_encoder_restarts_with_fewer_renditions() {
+    if is_tool_missing("ffmpeg") {
+        return;
+    }
+    let cluster = Cluster::start(1, 1);
+    let codecs = "-s 160x96 -c:v libx264 -tune zerolatency -g 30 -b:v:0 50k -c:a aac -map 1:a";
+    cluster.spawn_ffmpeg(&format!("{SOURCES} -t 2 {codecs} -map 0:v -map 0:v -b:v:1 100k two.ts")).assert_exit(0);
+    cluster.spawn_ffmpeg(&format!("{SOURCES} -t 2 {codecs} -map 0:v one.ts")).assert_exit(0);
+    let script = "send() { ffmpeg -loglevel error -re -i $1 -map 0 -c copy -pes_payload_size 0 -f mpegts -; }
+        until [ -e restart ]; do send two.ts; done; send one.ts";
+    let mut command = cluster.create_command(crate::support::BINARY, "publish --json --input-command");
+    let mut publisher = Process::spawn(command.arg(script));
+    let viewer = cluster.start_viewer("ada", "--output -");
+    viewer.wait_for_stderr("\"rendition\":2");
+    cluster.write_file("restart", "");
+    publisher.assert_exit(0);
+    viewer.wait_for_state("broadcast-ended");
+    let gaps = viewer.get_events("gap");
+    assert!(gaps.is_empty(), "{gaps:?}");
+}

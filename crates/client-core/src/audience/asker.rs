@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use blindrelay_e2ee::{BroadcastReceiver, QUESTION_INTERVAL, QuestionPath, QuestionState};
 use blindrelay_proto::{Entropy, Instant, Now};
+use blindrelay_transport::LinkId;
 
 use super::TextError;
 use super::text::normalize_message;
@@ -31,14 +32,17 @@ pub enum AskError {
     /// The previous question was received less than 10 s ago.
     #[error("the previous question was received less than 10 s ago")]
     TooFrequent,
+    /// The publisher refused the previous question less than 10 s ago, because it has muted this subscriber.
+    #[error("the publisher has muted this subscriber")]
+    Muted,
 }
 
 struct PendingQuestion {
     nonce: u64,
     text: String,
     state: QuestionState,
-    /// Where it was last sent, or is about to be.
-    path: Option<QuestionPath>,
+    /// Where it was last sent, or is about to be. Its state may have been lost with an earlier link to a relay.
+    path: Option<(QuestionPath, Option<LinkId>)>,
     send_time: Instant,
     retry_interval: Duration,
 }
@@ -46,7 +50,10 @@ struct PendingQuestion {
 #[derive(Default)]
 pub struct Asker {
     pending: Option<PendingQuestion>,
-    next_question_time: Instant,
+    /// The question that was given up without a final state. It keeps its nonce, so that no publisher gets it twice.
+    closed: Option<PendingQuestion>,
+    /// Until when the next question is refused, and why.
+    cooldown: Option<(Instant, AskError)>,
 }
 
 /// Returns between half and one and a half times `mean`.
@@ -61,10 +68,12 @@ impl Asker {
         if self.pending.is_some() {
             return Err(AskError::Pending);
         }
-        if now < self.next_question_time {
-            return Err(AskError::TooFrequent);
+        if let Some((_, error)) = self.cooldown.filter(|(end, _)| now < *end) {
+            return Err(error);
         }
-        let (nonce, state, retry_interval) = (entropy.generate_u64(), QuestionState::Sending, MIN_RETRY_INTERVAL);
+        let closed = self.closed.take().filter(|closed| closed.text == text);
+        let nonce = closed.map_or_else(|| entropy.generate_u64(), |closed| closed.nonce);
+        let (state, retry_interval) = (QuestionState::Sending, MIN_RETRY_INTERVAL);
         self.pending = Some(PendingQuestion { nonce, text, state, path: None, send_time: now, retry_interval });
         Ok(())
     }
@@ -82,21 +91,29 @@ impl Asker {
         (pending.send_time, pending.retry_interval) = (now + draw_delay(interval, entropy), MIN_RETRY_INTERVAL);
         let previous_state = std::mem::replace(&mut pending.state, state);
         self.pending.take_if(|_| state.is_final());
-        if matches!(state, QuestionState::Received | QuestionState::Muted) {
-            self.next_question_time = now + QUESTION_INTERVAL;
+        match state {
+            QuestionState::Received => self.cooldown = Some((now + QUESTION_INTERVAL, AskError::TooFrequent)),
+            QuestionState::Muted => self.cooldown = Some((now + QUESTION_INTERVAL, AskError::Muted)),
+            _ => {}
         }
         (state != previous_state).then_some(state)
     }
 
-    /// Gives up a question that is not queued instead of repeating it, and returns whether there was one.
-    pub fn close(&mut self, now: Instant) -> bool {
-        self.pending.take_if(|pending| pending.state == QuestionState::Sending && now >= pending.send_time).is_some()
+    pub fn has_sent_question(&self) -> bool {
+        self.pending.as_ref().is_some_and(|pending| pending.path.is_some())
     }
 
-    /// Sends the question if that is due.
-    pub fn advance(&mut self, now: Now, receiver: &mut BroadcastReceiver, entropy: &mut Entropy) {
+    /// Gives up a question that is not queued instead of repeating it, and returns whether there was one.
+    pub fn close(&mut self, now: Instant) -> bool {
+        let closed =
+            self.pending.take_if(|pending| pending.state == QuestionState::Sending && now >= pending.send_time);
+        closed.map(|closed| self.closed = Some(closed)).is_some()
+    }
+
+    /// Sends the question if that is due. `link` leads to the viewer's relay.
+    pub fn advance(&mut self, now: Now, link: Option<LinkId>, receiver: &mut BroadcastReceiver, entropy: &mut Entropy) {
         let Some(pending) = &mut self.pending else { return };
-        if let Some(path) = receiver.get_question_path()
+        if let Some(path) = receiver.get_question_path().map(|path| (path, link))
             && pending.path.replace(path).is_some_and(|previous| previous != path)
         {
             // A crowd changes its path together, and its hellos come first.

@@ -19,7 +19,7 @@ const CARRIER_TYPE: u8 = 3;
 pub struct Extensions {
     /// Each with its ID, which a repeat shares.
     pub(super) captions: Vec<(u64, Caption)>,
-    pub(super) info: Option<BroadcastInfo>,
+    pub(crate) info: Option<BroadcastInfo>,
     /// Set if the frame exists only for its extensions: whether the publisher's input is idle.
     pub(crate) carrier: Option<bool>,
 }

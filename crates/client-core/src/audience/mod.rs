@@ -1,6 +1,7 @@
 //! What a broadcast carries besides its media: its title, captions, subscribers' questions and the audience's totals.
 
 mod asker;
+mod caption_receipts;
 mod extensions;
 mod inbox;
 mod text;
@@ -19,7 +20,7 @@ pub(crate) use self::asker::Asker;
 #[doc(hidden)]
 pub use self::extensions::Extensions;
 pub(crate) use self::inbox::Inbox;
-pub use self::text::{MAX_TEXT_CHARACTERS, MAX_TITLE_CHARACTERS, TextError, normalize_message};
+pub use self::text::{MAX_TEXT_CHARACTERS, MAX_TITLE_CHARACTERS, TextError, normalize_line, normalize_message};
 pub(crate) use self::text_receiver::TextReceiver;
 pub(crate) use self::text_sender::TextSender;
 

@@ -7,17 +7,22 @@ use blindrelay_proto::{Incarnation, Instant};
 
 use super::{BroadcastInfo, Caption, Extensions};
 
-/// The info is cleared when frames have arrived without it for this long, as those of another publisher may.
+/// The info is cleared when the publisher has been heard without it for this long, since empty info is not repeated.
 const INFO_TIMEOUT: Duration = Duration::from_secs(4);
-/// Exceeds the captions that a publisher sends between a caption and its last repeat.
+/// The most that the time between two frames adds to that. A longer one may be an outage.
+const MAX_COUNTED_INTERVAL: Duration = Duration::from_secs(1);
+/// Exceeds the captions that a publisher sends between two repeats of a caption.
 const MAX_SEEN_COUNT: usize = 32;
 
 #[derive(Default)]
 pub struct TextReceiver {
     info: BroadcastInfo,
-    /// The arrival of the first frame after the newest one with info.
-    lacks_info_since: Option<Instant>,
-    seen_captions: VecDeque<(u64, u64)>,
+    /// The publisher that has stated `info`.
+    info_incarnation: Option<Incarnation>,
+    /// For how long the publisher has been heard without info, and when it last was.
+    absence: Option<(Duration, Instant)>,
+    /// The most recently seen first.
+    seen_captions: VecDeque<(Incarnation, u64)>,
 }
 
 impl TextReceiver {
@@ -25,29 +30,42 @@ impl TextReceiver {
         &self.info
     }
 
-    /// Records a frame with `extensions`, and returns the info if it has changed.
-    pub fn update_info(&mut self, now: Instant, extensions: &mut Extensions) -> Option<BroadcastInfo> {
-        let info = match extensions.info.take() {
-            Some(info) => info,
-            None if now >= *self.lacks_info_since.get_or_insert(now) + INFO_TIMEOUT => BroadcastInfo::default(),
-            None => return None,
-        };
-        self.lacks_info_since = None;
+    /// Returns the publisher of the info, unless that has been cleared.
+    pub fn get_info_incarnation(&self) -> Option<Incarnation> {
+        self.info_incarnation
+    }
+
+    /// Records that `incarnation` has stated `info`, and returns that if it is a change.
+    pub fn set_info(&mut self, incarnation: Option<Incarnation>, info: BroadcastInfo) -> Option<BroadcastInfo> {
+        (self.info_incarnation, self.absence) = (incarnation, None);
         (self.info != info).then(|| {
             self.info = info.clone();
             info
         })
     }
 
+    /// Clears the info, and returns the empty one if that is a change.
+    pub fn clear_info(&mut self) -> Option<BroadcastInfo> {
+        self.set_info(None, BroadcastInfo::default())
+    }
+
+    /// Records that the publisher was heard without info, and returns the empty one if that clears it.
+    pub fn record_absence(&mut self, now: Instant) -> Option<BroadcastInfo> {
+        let (duration, time) = self.absence.get_or_insert((Duration::ZERO, now));
+        *duration += (now - std::mem::replace(time, now)).min(MAX_COUNTED_INTERVAL);
+        if *duration >= INFO_TIMEOUT { self.clear_info() } else { None }
+    }
+
     /// Returns the captions of `extensions` that are no repeats.
     pub fn filter_captions(&mut self, incarnation: Incarnation, extensions: Extensions) -> Vec<Caption> {
         let mut captions = Vec::new();
         for (id, caption) in extensions.captions {
-            if !self.seen_captions.contains(&(incarnation.number, id)) {
-                self.seen_captions.truncate(MAX_SEEN_COUNT - 1);
-                self.seen_captions.push_front((incarnation.number, id));
-                captions.push(caption);
+            match self.seen_captions.iter().position(|seen| *seen == (incarnation, id)) {
+                Some(index) => drop(self.seen_captions.remove(index)),
+                None => captions.push(caption),
             }
+            self.seen_captions.truncate(MAX_SEEN_COUNT - 1);
+            self.seen_captions.push_front((incarnation, id));
         }
         captions
     }

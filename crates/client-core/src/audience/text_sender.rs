@@ -4,8 +4,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use blindrelay_e2ee::OutgoingFrame;
-use blindrelay_proto::Instant;
+use blindrelay_proto::{Instant, UnixTime};
 
+use super::caption_receipts::CaptionReceipts;
 use super::text::normalize_message;
 use super::{BroadcastInfo, Caption, Extensions, TextError};
 
@@ -33,11 +34,14 @@ struct TimedCaption {
 pub struct TextSender {
     info: BroadcastInfo,
     is_info_changed: bool,
+    /// The start time that was announced when the input paused. A joiner must not take that pause for the wait for the start.
+    obsolete_start_time: Option<UnixTime>,
     /// Until when `info` is repeated because of a change.
     change_expiry: Instant,
     unsent_captions: VecDeque<TimedCaption>,
     sent_captions: VecDeque<TimedCaption>,
     caption_count: u64,
+    pub receipts: CaptionReceipts,
     next_repeat: Instant,
     /// When the newest frame of the input was sealed, and its presentation time.
     last_frame: Option<(Instant, Option<u64>)>,
@@ -51,13 +55,15 @@ impl TextSender {
     }
 
     pub fn set_info(&mut self, info: BroadcastInfo) -> Result<(), TextError> {
-        let info = info.normalize()?;
+        let mut info = info.normalize()?;
+        info.start_time.take_if(|time| Some(*time) == self.obsolete_start_time);
         self.is_info_changed |= self.info != info;
         self.info = info;
         Ok(())
     }
 
-    pub fn push_caption(&mut self, now: Instant, mut caption: Caption) -> Result<(), TextError> {
+    /// Queues `caption`, and returns its ID.
+    pub fn push_caption(&mut self, now: Instant, mut caption: Caption) -> Result<u64, TextError> {
         caption.text = normalize_message(&caption.text)?;
         caption.duration = caption.duration.min(MAX_CAPTION_DURATION);
         self.unsent_captions.retain(|it| now < it.expiry + REPEAT_INTERVAL);
@@ -70,7 +76,8 @@ impl TextSender {
         let expiry = now + Duration::from_micros(lead_us).min(MAX_CAPTION_LEAD) + caption.duration;
         self.caption_count += 1;
         self.unsent_captions.push_back(TimedCaption { id: self.caption_count, caption, expiry });
-        Ok(())
+        self.receipts.record_caption(self.caption_count, expiry + REPEAT_INTERVAL);
+        Ok(self.caption_count)
     }
 
     /// Records the sealed `frames` of the input.
@@ -87,8 +94,12 @@ impl TextSender {
         self.last_frame.is_none_or(|(time, _)| now >= time + IDLE_DELAY)
     }
 
-    /// Returns the encoded extensions that are due, which are usually none.
-    pub fn poll_extensions(&mut self, now: Instant) -> Vec<u8> {
+    /// Returns the encoded extensions that are due, which are usually none, for the frame at `frame_index` of layer 0.
+    pub fn poll_extensions(&mut self, now: Instant, frame_index: u64) -> Vec<u8> {
+        let is_paused = self.is_idle(now) && self.last_frame.take().is_some();
+        if let Some(time) = self.info.start_time.take_if(|_| is_paused) {
+            (self.obsolete_start_time, self.is_info_changed) = (Some(time), true);
+        }
         let mut extensions = Extensions::default();
         let repeats_info = now < self.change_expiry || self.info != BroadcastInfo::default();
         if now >= self.next_repeat {
@@ -107,6 +118,7 @@ impl TextSender {
             self.sent_captions.push_back(timed);
         }
         self.sent_captions.drain(..self.sent_captions.len().saturating_sub(MAX_REPEATED_COUNT));
+        extensions.captions.iter().for_each(|(id, _)| self.receipts.record_copy(now, *id, frame_index));
         extensions.encode()
     }
 

@@ -283,7 +283,8 @@ impl CallNode {
         // So do those after a drain, whose replay must start anew with each bridge.
         let can_send_early = self.sender.has_had_link() && !self.sender.is_move_planned(now.instant);
         let early_link = self.paths.get_current().filter(|_| can_send_early).map(|path| path.link);
-        self.sender.set_link(now.instant, link.or(early_link), self.last_frame, &self.session, &self.connection);
+        let media_link = link.or(early_link).filter(|_| !self.is_media_suspended(now.instant));
+        self.sender.set_link(now.instant, media_link, self.last_frame, &self.session, &self.connection);
         if let Some(address) = self.connection.get_address(link).filter(|address| self.relay != Some(*address)) {
             self.relay = Some(address);
             self.session.record_path_change();

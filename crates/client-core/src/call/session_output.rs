@@ -78,6 +78,11 @@ impl CallNode {
         has_call && is_narrow && is_cut_off && status.unacknowledged_control_length > 0 && !self.session.is_closing()
     }
 
+    /// Returns whether a source leaves its narrow link to the handshake, which the reporter's silence has started.
+    pub(super) fn is_media_suspended(&self, now: Instant) -> bool {
+        self.is_caller() && !self.is_peer_heard(now) && !self.paths.estimate_handshake_delay(&self.connection).is_zero()
+    }
+
     fn handle_session_event(&mut self, now: Now, event: e2ee::CallEvent) {
         let event = match event {
             e2ee::CallEvent::Frame(frame) => {

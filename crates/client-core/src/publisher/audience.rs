@@ -31,7 +31,8 @@ impl PublisherNode {
     }
 
     /// Sends `caption` with the next frame, and repeats it for joiners until it ends. Pass it at most 10 s before its start.
-    pub fn send_caption(&mut self, now: Now, caption: Caption) -> Result<(), TextError> {
+    /// Returns the ID of the [`PublisherEvent::CaptionSent`] or [`PublisherEvent::CaptionExpired`] that follows.
+    pub fn send_caption(&mut self, now: Now, caption: Caption) -> Result<u64, TextError> {
         self.audience.text.push_caption(now.instant, caption)
     }
 
@@ -94,6 +95,13 @@ impl PublisherNode {
 
     /// Needs no timer, because the heartbeat's is shorter than every interval here.
     pub(super) fn advance_audience(&mut self, now: Now) {
+        while let Some((id, is_sent)) = self.audience.text.receipts.poll_outcome(now.instant) {
+            self.events.push_back(if is_sent {
+                PublisherEvent::CaptionSent { id }
+            } else {
+                PublisherEvent::CaptionExpired { id }
+            });
+        }
         if self.state == PublisherState::Live {
             self.send_text(now);
             self.request_summary(now.instant);
@@ -110,7 +118,7 @@ impl PublisherNode {
         };
         let extensions = broadcast.sender.extensions_mut();
         if extensions.is_empty() {
-            *extensions = self.audience.text.poll_extensions(now.instant);
+            *extensions = self.audience.text.poll_extensions(now.instant, broadcast.delivery.get_next_base_index());
         }
         if !extensions.is_empty()
             && let Some(mark) = self.audience.text.get_carrier_mark(now.instant)

@@ -115,6 +115,11 @@ impl DeliveryTracker {
         self.open_length += length + FRAME_OVERHEAD;
     }
 
+    /// Returns the index in layer 0 of the next audio, data or carrier frame.
+    pub fn get_next_base_index(&self) -> u64 {
+        self.sealed_counts[0]
+    }
+
     /// Records that the open bundle was finished with this `sequence` number, and whether it `ends_broadcast`.
     pub fn record_bundle(&mut self, now: Instant, sequence: u64, ends_broadcast: bool) {
         let length = std::mem::take(&mut self.open_length);

@@ -69,6 +69,16 @@ pub enum PublisherEvent {
     KeyframeRequested,
     /// `take_question` has one more question.
     QuestionArrived,
+    /// A relay has confirmed a frame with a caption.
+    CaptionSent {
+        /// What `send_caption` has returned.
+        id: u64,
+    },
+    /// A caption has ended, and no relay has confirmed a frame with it.
+    CaptionExpired {
+        /// What `send_caption` has returned.
+        id: u64,
+    },
     /// The media that the link to the relay carries. Until the media has filled a token-bucket shaper, it can be too high.
     Bitrate {
         /// The estimate for the payloads of all tracks together.

@@ -48,6 +48,7 @@ impl PublisherNode {
 
     /// Erases the incarnation with all its keys, and prepares one that the roster does not know yet.
     fn return_to_standby(&mut self, now: Instant) {
+        self.audience.text.receipts.end_incarnation();
         if let Some(broadcast) = self.broadcast.take() {
             self.connection.endpoint.counters_mut().merge(broadcast.sender.counters());
         }

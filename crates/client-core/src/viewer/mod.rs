@@ -550,6 +550,7 @@ impl Node for ViewerNode {
             self.receiver.advance(now);
             self.advance_question(now);
             self.process_receiver_output(now);
+            self.expire_info(now.instant);
             self.update_idle_state(now.instant);
             while let Some(address) = self.standby_addresses.pop_first() {
                 outbox.push(address, &create_probe(self.connection.trust.organization(), &mut self.entropy));

@@ -509,4 +509,12 @@ fn apply_invites(node: &mut CallNode, invites: impl IntoIterator<Item = InviteEn
     node.set_invites(invites.into_iter().map(|invite| (invite.id, invite.psk, invite.expiry)).collect());
 }
 
-implement_media_event!(CallEvent, CallEvent::get_frame, CallEvent::State(CallState::Ended(_)));
+implement_media_event!(
+    CallEvent,
+    CallEvent::get_frame,
+    CallEvent::State(CallState::Ended(_)),
+    CallEvent::Incoming { .. }
+        | CallEvent::Redialed { .. }
+        | CallEvent::Unconfirmed { .. }
+        | CallEvent::State(CallState::Connected { .. })
+);

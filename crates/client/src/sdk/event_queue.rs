@@ -1,6 +1,7 @@
 //! The bounded queue between a node's thread and the application.
 
 use std::collections::VecDeque;
+use std::mem::discriminant;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -37,13 +38,19 @@ pub trait QueuedEvent: Send + Sized + 'static {
     fn is_stream_end(&self) -> bool {
         false
     }
+
+    /// Returns whether the application needs this event to tell one stream from the next, or to know of a loss.
+    fn is_essential(&self) -> bool {
+        self.is_stream_end()
+    }
 }
 
 /// Implements [`QueuedEvent`] for an enum with the variant `Gap { frame_count }`.
-/// `$get_frame` returns an event's frame, and `$stream_end` matches the events that end a stream.
+/// `$get_frame` returns an event's frame, and `$stream_end` matches the events that end a stream. With those,
+/// `$essential` matches the essential ones.
 /// Further arguments name other variants that report missing frames.
 macro_rules! implement_media_event {
-    ($event:ty, $get_frame:expr, $stream_end:pat $(, $other_gap:ident)*) => {
+    ($event:ty, $get_frame:expr, $stream_end:pat, $essential:pat $(, $other_gap:ident)*) => {
         impl $crate::sdk::driver::QueuedEvent for $event {
             fn get_frame_length(&self) -> Option<usize> {
                 let get_frame: fn(&Self) -> Option<&$crate::ReceivedFrame> = $get_frame;
@@ -63,6 +70,10 @@ macro_rules! implement_media_event {
 
             fn is_stream_end(&self) -> bool {
                 matches!(self, $stream_end)
+            }
+
+            fn is_essential(&self) -> bool {
+                self.is_stream_end() || matches!(self, $essential)
             }
         }
     };
@@ -87,7 +98,8 @@ struct State<E> {
 }
 
 /// Never blocks the producer. When full, it replaces the oldest frames with one gap event for each stream, so that a slow
-/// reader stays near the live position. It drops another event only if it holds no frame, and then the oldest.
+/// reader stays near the live position. It drops another event only if it holds no frame: the oldest that is not the
+/// newest of its variant, and an essential one only as a last resort.
 pub(super) struct EventQueue<E> {
     state: Mutex<State<E>>,
     notify: Notify,
@@ -131,12 +143,25 @@ impl<E: QueuedEvent> State<E> {
     fn find_evicted_index(&self, now: Instant) -> Option<usize> {
         let find_index = |predicate: fn(&E) -> bool| self.events.iter().position(|entry| predicate(&entry.event));
         if !self.keeps_frames {
-            return self.is_over_limit(now).then(|| find_index(is_media).unwrap_or(0));
+            return self
+                .is_over_limit(now)
+                .then(|| find_index(is_media).unwrap_or_else(|| self.find_superseded_index()));
         }
         if self.events.len() - self.frame_count <= MAX_EVENT_COUNT {
             return None;
         }
-        find_index(|event| event.get_gap_size().is_some()).or_else(|| find_index(|event| !is_media(event)))
+        find_index(|event| event.get_gap_size().is_some()).or_else(|| Some(self.find_superseded_index()))
+    }
+
+    /// Returns the index of the least needed event that is no frame or gap, in a queue with too many of those.
+    fn find_superseded_index(&self) -> usize {
+        let is_superseded = |index: &usize| {
+            let variant = discriminant(&self.events[*index].event);
+            self.events.range(index + 1..).any(|later| discriminant(&later.event) == variant)
+        };
+        let indexes = (0..self.events.len()).filter(|index| !is_media(&self.events[*index].event));
+        let mut dispensable_indexes = indexes.clone().filter(|index| !self.events[*index].event.is_essential());
+        dispensable_indexes.find(is_superseded).or_else(|| indexes.clone().find(is_superseded)).unwrap_or(0)
     }
 
     /// Returns `event`, merged with the last one if both are gaps of a known size in a full queue.
@@ -247,6 +272,7 @@ mod tests {
         Frame(usize),
         Gap(u64),
         State(usize),
+        Caption,
         Ended,
     }
 
@@ -353,6 +379,21 @@ mod tests {
         assert_eq!(received[..3], [Event::Frame(MAX_QUEUED_LENGTH), Event::Frame(1), Event::State(1)]);
         assert!(received.contains(&Event::Gap(5000)));
         assert_eq!(received.len(), 3 + MAX_EVENT_COUNT);
+    }
+
+    #[tokio::test]
+    async fn newest_state_and_the_ends_of_streams_survive_an_overflow_of_other_events() {
+        for queue in [EventQueue::default(), EventQueue::new_keeping_frames()] {
+            let events = [Event::Ended, Event::State(0), Event::Ended, Event::State(1)];
+            let events = events.into_iter().chain((0..2 * MAX_EVENT_COUNT).map(|_| Event::Caption));
+            let start = Instant::now();
+            (0..)
+                .zip(events)
+                .for_each(|(index, event)| queue.push_at(start + Duration::from_millis(10) * index, event));
+            for expected in [Event::Ended, Event::Ended, Event::State(1), Event::Caption] {
+                assert_eq!(queue.pop().await, Some(expected));
+            }
+        }
     }
 
     #[tokio::test]

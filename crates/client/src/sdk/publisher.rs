@@ -91,6 +91,11 @@ impl Publisher {
         })
     }
 
+    /// Tells the viewers of `rendition` that it has no more frames for now, so that they change to another at its next keyframe.
+    pub async fn stop_rendition(&self, rendition: u8) -> Result<(), Error> {
+        self.0.call(move |node, _| node.stop_rendition(rendition)).await
+    }
+
     /// Sets the title, the start time, whether viewers may ask, and the question that all of them see. They get it once
     /// the publisher is live, also before its first frame.
     pub async fn set_info(&self, info: BroadcastInfo) -> Result<(), Error> {
@@ -98,7 +103,8 @@ impl Publisher {
     }
 
     /// Sends `caption` with the next frame, and repeats it for joiners until it ends. Pass it at most 10 s before its start.
-    pub async fn send_caption(&self, caption: Caption) -> Result<(), Error> {
+    /// Returns the ID of the [`PublisherEvent::CaptionSent`] or [`PublisherEvent::CaptionExpired`] that follows.
+    pub async fn send_caption(&self, caption: Caption) -> Result<u64, Error> {
         Ok(self.0.call(move |node, now| node.send_caption(now, caption)).await??)
     }
 

@@ -85,5 +85,6 @@ implement_media_event!(
     ViewerEvent,
     |event| if let ViewerEvent::Frame(received) = event { Some(received) } else { None },
     ViewerEvent::State(ViewerState::BroadcastEnded | ViewerState::Ended(_)),
+    ViewerEvent::Question(_),
     VideoGap
 );

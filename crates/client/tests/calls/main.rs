@@ -5,6 +5,7 @@ mod bitrate;
 mod blocking_input;
 mod narrow_links;
 mod narrow_moves;
+mod narrow_redials;
 mod network;
 mod outages;
 mod paths;

@@ -2,7 +2,8 @@ use std::time::Duration;
 
 use blindrelay_client::store::{InviteEntry, create_invite};
 use blindrelay_client::{
-    AnswerMode, Call, CallEnd, CallEvent, CallOptions, CallState, Error, Invite, SafetyCode, SealError, SessionEnd,
+    AnswerMode, Call, CallChat, CallEnd, CallEvent, CallOptions, CallState, Error, Invite, SafetyCode, SealError,
+    SessionEnd,
 };
 use blindrelay_proto::{Entropy, Role};
 
@@ -47,6 +48,19 @@ async fn reporter_takes_consecutive_calls_with_media_in_both_directions() {
         wait_for_event!(reporter, CallEvent::State(CallState::Ended(CallEnd::Session(_))));
         wait_for_event!(reporter, CallEvent::State(CallState::Waiting));
     }
+}
+
+#[tokio::test]
+async fn pending_text_fails_when_its_call_is_dropped() {
+    let cluster = Cluster::start();
+    let (reporter, invite, entry) = start_reporter(&cluster);
+    reporter.set_invites([entry]).await.unwrap();
+    let source = Call::dial(invite, &get_loopback_options()).unwrap();
+    tokio::join!(wait_for_safety_code(&source), wait_for_safety_code(&reporter));
+    let chat = CallChat::start(source.get_connected_handle(), None, drop).unwrap();
+    let delivery = chat.queue_text("Nobody confirms this".to_owned()).await;
+    drop(source);
+    assert!(tokio::time::timeout(Duration::from_secs(30), delivery).await.unwrap().is_err());
 }
 
 #[tokio::test]

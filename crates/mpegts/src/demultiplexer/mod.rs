@@ -36,7 +36,8 @@ pub struct DemultiplexerStats {
     pub oversized_picture_count: u64,
     /// Intact pictures that were dropped because no keyframe preceded them.
     pub skipped_picture_count: u64,
-    /// Streams that are not carried: further programs and audio, subtitles, data and unknown codecs.
+    /// Streams that are not carried: further programs and audio, subtitles, data and unknown codecs. Of joined
+    /// segments, it is the count of the one with the most.
     pub ignored_stream_count: usize,
 }
 
@@ -228,11 +229,17 @@ impl Demultiplexer {
         self.has_found_stream
     }
 
+    /// Returns the number of video streams in the current tables, once there are any tables.
+    pub fn count_renditions(&self) -> Option<u8> {
+        self.layout.as_ref().map(|layout| layout.video_streams.len() as u8)
+    }
+
     /// Returns what was left out.
     pub fn get_stats(&self) -> DemultiplexerStats {
         let ignored_count = self.layout.as_ref().map_or(0, |layout| layout.ignored_stream_count);
+        let current_count = ignored_count + self.tables.count_further_streams();
         DemultiplexerStats {
-            ignored_stream_count: ignored_count + self.tables.count_further_streams(),
+            ignored_stream_count: current_count.max(self.output.stats.ignored_stream_count),
             ..self.output.stats
         }
     }
@@ -277,6 +284,7 @@ impl Demultiplexer {
         if self.layout.as_ref() == Some(&layout) {
             return;
         }
+        self.output.stats.ignored_stream_count = self.get_stats().ignored_stream_count;
         self.flush_streams(false);
         self.output.release_pictures();
         self.output.stats.damage_count += self.discard_partial_units();

@@ -224,6 +224,15 @@ fn dvb_signaling_of_ac3_is_recognized() {
 }
 
 #[test]
+fn further_stream_of_an_earlier_segment_is_reported() {
+    if is_ffmpeg_missing() {
+        return;
+    }
+    let segments = ["-map 0:v -map 1:a -map 1:a", "-map 0:v -map 1:a"].map(|options| encode_stream(1, options));
+    assert_eq!(demultiplex([&segments.concat()[..]]).1.ignored_stream_count, 1);
+}
+
+#[test]
 fn streams_of_further_programs_are_reported() {
     if is_ffmpeg_missing() {
         return;

@@ -158,7 +158,7 @@ impl Publisher {
     #[wasm_bindgen(js_name = sendCaption)]
     pub fn send_caption(&mut self, text: String, duration_ms: u32) -> Result<(), String> {
         let caption = Caption::new(text, Duration::from_millis(duration_ms.into()));
-        self.node.send_caption(self.driver.get_now(), caption).map_err(|error| error.to_string())
+        self.node.send_caption(self.driver.get_now(), caption).map(drop).map_err(|error| error.to_string())
     }
 
     /// Returns the unread questions, oldest first.

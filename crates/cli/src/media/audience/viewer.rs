@@ -101,15 +101,16 @@ impl ViewerAudience {
         );
     }
 
+    /// Returns whether the question is queued or received.
+    pub fn has_delivered_question(&self) -> bool {
+        matches!(self.question_state.get(), QuestionState::Queued | QuestionState::Received)
+    }
+
     /// Fails if there is a question that is neither queued nor received.
     pub fn check_question(&self) -> Result<()> {
-        match self.question_state.get() {
-            state
-                if self.options.ask.is_some() && !matches!(state, QuestionState::Queued | QuestionState::Received) =>
-            {
-                Err(failure!(Unavailable, "--ask: {}", describe_question_state(state)))
-            }
-            _ => Ok(()),
+        if self.options.ask.is_some() && !self.has_delivered_question() {
+            return Err(failure!(Unavailable, "--ask: {}", describe_question_state(self.question_state.get())));
         }
+        Ok(())
     }
 }

@@ -104,6 +104,9 @@ pub trait Client {
         Err(Error::Closed)
     }
 
+    /// Tells viewers that the input no longer has `rendition`.
+    async fn stop_rendition(&self, _rendition: u8) {}
+
     /// Ends the current call. A listener goes on listening.
     async fn hang_up(&self) {}
 

@@ -82,6 +82,7 @@ pub async fn run_session(
     let (output_abort, is_output_closing) = (sink.get_abort_handle(), sink.is_closing.clone());
     let mut updates = pin!(session.handle_updates(sink));
     let (mut has_updates_ended, mut has_signal) = (false, false);
+    let mut unreached_result = Ok(());
     let mut result = tokio::select! {
         result = &mut updates => {
             has_updates_ended = true;
@@ -92,7 +93,10 @@ pub async fn run_session(
             has_signal = true;
             Ok(())
         }
-        () = tokio::time::sleep(options.duration.unwrap_or(Duration::MAX)) => printer.check_established(client),
+        () = tokio::time::sleep(options.duration.unwrap_or(Duration::MAX)) => {
+            unreached_result = printer.check_established(client);
+            Ok(())
+        }
         () = printer.report_progress(client, sender.is_some(), || session.update_totals()) => Ok(()),
     };
     let is_sending = sender.is_some_and(Sender::close);
@@ -131,6 +135,10 @@ pub async fn run_session(
         });
     }
     printer.print_summary();
+    // The first frames may have arrived during the close.
+    if printer.check_established(client).is_err() {
+        result = unreached_result.and(result);
+    }
     // The output's own error does not show that a reliable frame is among the lost ones.
     let reliable_result = printer.totals.borrow().check_reliable_frames();
     if reliable_result.is_err() && result.as_ref().is_err_and(|error| error.is::<std::io::Error>()) {

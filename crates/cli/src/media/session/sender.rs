@@ -5,7 +5,7 @@ use std::future::{pending, poll_fn};
 use std::time::Duration;
 
 use anyhow::Result;
-use blindrelay_client::{Error, SealError};
+use blindrelay_client::{Error, OutgoingFrame, SealError};
 use tokio::sync::Notify;
 
 use super::client::{Client, RINGING_STATE_NAME, State};
@@ -36,6 +36,8 @@ pub struct Sender<'a, C> {
     error: RefCell<Option<anyhow::Error>>,
     is_standby: Cell<bool>,
     has_sent: Cell<bool>,
+    /// The highest rendition that has had a picture since the last one was stopped.
+    highest_rendition: Cell<u8>,
     /// Whether an input has been read, and is not yet counted.
     is_sending: Cell<bool>,
     is_closed: Cell<bool>,
@@ -61,6 +63,7 @@ impl<'a, C: Client> Sender<'a, C> {
             error: RefCell::default(),
             is_standby: Cell::new(false),
             has_sent: Cell::new(false),
+            highest_rendition: Cell::new(0),
             is_sending: Cell::new(false),
             is_closed: Cell::new(false),
         }
@@ -132,6 +135,7 @@ impl<'a, C: Client> Sender<'a, C> {
 
     /// Restarts an encoder that follows the advice with `bits_per_second`.
     pub fn follow_audio_bitrate(&self, bits_per_second: u64) {
+        self.source.borrow_mut().set_audio_bitrate(bits_per_second);
         if self.has_recipient.get() {
             let result = self.source.borrow_mut().follow_audio_bitrate(bits_per_second, &mut self.totals.borrow_mut());
             self.record_error(
@@ -235,6 +239,7 @@ impl<'a, C: Client> Sender<'a, C> {
             return Ok(());
         }
         self.is_sending.set(true);
+        self.stop_ended_renditions(input).await;
         let result = self.offer_input(input).await;
         self.is_sending.set(false);
 
@@ -276,6 +281,16 @@ impl<'a, C: Client> Sender<'a, C> {
             Err(error) => return Err(error.into()),
         }
         Ok(())
+    }
+
+    /// Stops the renditions that a restarted encoder lacks, so that their viewers get its first keyframe.
+    async fn stop_ended_renditions(&self, input: &Input) {
+        let rendition_count = self.source.borrow().count_renditions().unwrap_or(u8::MAX);
+        for rendition in (rendition_count..self.highest_rendition.get()).map(|index| index + 1) {
+            self.client.stop_rendition(rendition).await;
+        }
+        let layers = input.frames.iter().map(OutgoingFrame::get_layer);
+        self.highest_rendition.update(|highest| layers.fold(highest.min(rendition_count), u8::max));
     }
 
     /// Passes `input` to the client. If it can wait, it is offered again until the client is no longer paused.

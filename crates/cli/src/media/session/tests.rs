@@ -44,6 +44,19 @@ async fn wait_until(is_done: impl Fn() -> bool) {
 }
 
 impl MockClient {
+    fn new() -> Self {
+        let (update_sender, updates) = mpsc::unbounded_channel();
+        Self {
+            update_sender,
+            updates: updates.into(),
+            has_unread_state: Cell::new(false),
+            has_update_at_close: Cell::new(false),
+            link: Cell::new(Link::Open),
+            offer_count: Cell::new(0),
+            payloads: RefCell::default(),
+        }
+    }
+
     /// Returns once the session has handled `state`.
     async fn report_state(&self, state: State) {
         self.has_unread_state.set(true);
@@ -70,7 +83,7 @@ fn create_connected_state() -> State {
 
 impl Client for MockClient {
     fn get_unreached_message(&self) -> Option<&'static str> {
-        None
+        Some("no frame arrived")
     }
 
     async fn next_update(&self) -> Option<Update> {
@@ -85,7 +98,7 @@ impl Client for MockClient {
     async fn close(&self) {
         self.link.set(Link::Paused);
         if self.has_update_at_close.get() {
-            self.report_state(State::new("reconnecting", "")).await;
+            self.report_state(State::established("playing", "")).await;
         }
         for update in [Some(Update::State(State::ended("stopped", None))), None] {
             self.update_sender.send(update).unwrap();
@@ -119,16 +132,7 @@ async fn run_party(
 
 /// The result of `drive_client` is dropped after the session.
 async fn run_source<T>(source: Source, drive_client: impl AsyncFnOnce(&MockClient) -> T) -> (String, Vec<String>) {
-    let (update_sender, updates) = mpsc::unbounded_channel();
-    let client = MockClient {
-        update_sender,
-        updates: updates.into(),
-        has_unread_state: Cell::new(false),
-        has_update_at_close: Cell::new(false),
-        link: Cell::new(Link::Open),
-        offer_count: Cell::new(0),
-        payloads: RefCell::default(),
-    };
+    let client = MockClient::new();
     let options = SessionOptions::default();
     let session = run_session(Output { is_json: true }, &options, &client, Some(source), Sink::default());
     let (result, _driver_result) = tokio::join!(session, drive_client(&client));
@@ -263,4 +267,14 @@ async fn updates_are_read_during_the_hang_up() {
         None
     });
     assert_eq!(result.await, (String::new(), vec![String::new()]));
+}
+
+#[tokio::test]
+async fn first_frame_that_arrives_during_the_close_counts() {
+    for has_frame in [false, true] {
+        let (client, options) = (MockClient::new(), SessionOptions { duration: Some(Duration::ZERO), loss_percent: 0 });
+        client.has_update_at_close.set(has_frame);
+        let result = run_session(Output { is_json: true }, &options, &client, None, Sink::default()).await;
+        assert_eq!(result.is_ok(), has_frame, "{result:?}");
+    }
 }

@@ -88,6 +88,10 @@ impl Sink {
         Ok(Self { destination, requested_format: options.output_format, ..Self::default() })
     }
 
+    pub fn is_discarding(&self) -> bool {
+        matches!(self.destination, Destination::Discard)
+    }
+
     /// Returns a handle whose `notify_one` stops the wait for a slow reader. All frames that are not yet written then
     /// count as unwritten, and [`close`](Self::close) fails.
     pub fn get_abort_handle(&self) -> Arc<Notify> {
@@ -102,7 +106,7 @@ impl Sink {
         receipt: Option<Receipt>,
         totals: &RefCell<Totals>,
     ) -> io::Result<()> {
-        if matches!(self.destination, Destination::Discard) {
+        if self.is_discarding() {
             return issue_receipts(Ok(()), receipt);
         }
         if !self.wait_for_reader(received, totals).await? {

@@ -221,6 +221,10 @@ impl InputDecoder {
         Ok(frame.map(|frame| vec![frame.into()]))
     }
 
+    pub fn count_renditions(&self) -> Option<u8> {
+        self.demultiplexer.count_renditions()
+    }
+
     pub fn update_totals(&self, totals: &mut Totals) {
         let stats = self.demultiplexer.get_stats();
         totals.damaged_input_count = self.earlier_totals.damaged_input_count + stats.damage_count;

@@ -65,6 +65,8 @@ pub struct Source {
     pub warning: Option<&'static str>,
     producer: Producer,
     pub follows_audio_bitrate: bool,
+    /// The newest advice. A source keeps it when it dials again, whereas a listener's next caller has another path.
+    audio_bitrate: u64,
     decoder: InputDecoder,
     /// When the newest input of `decoder` arrived.
     arrival_time: Instant,
@@ -120,6 +122,7 @@ impl Source {
             is_mode_assumed: false,
             warning: None,
             follows_audio_bitrate: false,
+            audio_bitrate: INITIAL_AUDIO_BITRATE,
             producer,
             decoder: InputDecoder::new(format, mode),
             arrival_time: Instant::now(),
@@ -159,7 +162,7 @@ impl Source {
     /// Begins the input of a new recipient: starts a command, or discards all that a call's live input has supplied.
     pub fn start(&mut self, totals: &mut Totals) -> Result<()> {
         if let Producer::Command(command) = &mut self.producer {
-            command.audio_bitrate = self.follows_audio_bitrate.then_some(INITIAL_AUDIO_BITRATE);
+            command.audio_bitrate = self.follows_audio_bitrate.then_some(self.audio_bitrate);
             command.start();
         } else if self.is_live_call() {
             self.discard_backlog(totals)?;
@@ -177,6 +180,13 @@ impl Source {
             self.has_ended = false;
         }
         result
+    }
+
+    /// Records the advice of `bits_per_second` for the next [`start`](Self::start).
+    pub fn set_audio_bitrate(&mut self, bits_per_second: u64) {
+        if self.role == SenderRole::Caller {
+            self.audio_bitrate = bits_per_second;
+        }
     }
 
     /// Restarts a command that follows the advice with `bits_per_second`. Returns the frames that were still waiting.
@@ -239,6 +249,11 @@ impl Source {
     /// Skips the pictures of any format that depend on `input`, which had no recipient.
     pub fn handle_discarded_input(&mut self, input: &Input) {
         self.decoder.handle_discarded_frames(&input.frames);
+    }
+
+    /// Returns how many renditions the input has now, if it is a transport stream.
+    pub fn count_renditions(&self) -> Option<u8> {
+        self.decoder.count_renditions()
     }
 
     /// Sets the counts of the input that was lost before it became a frame.
@@ -317,21 +332,26 @@ impl Source {
 #[cfg(test)]
 #[tokio::test]
 async fn command_is_restarted_with_the_advised_audio_bitrate() {
-    let script = r#"printf '\1\0\0\5%s' "$BLINDRELAY_AUDIO_BITRATE"; exec sleep 600"#;
-    let mut source = Source::from_script(script, SenderRole::Caller);
-    source.follows_audio_bitrate = true;
-    let totals = &mut Totals::default();
-    for (advice, expected_bitrate, expected_length) in
-        [(None, "32000", 80), (Some(12_000), "12000", 30), (None, "32000", 80)]
-    {
-        match advice {
-            Some(bits_per_second) => source.follow_audio_bitrate(bits_per_second, totals).map(drop).unwrap(),
-            None => source.start(totals).unwrap(),
+    for (role, next_call) in [(SenderRole::Listener, ("32000", 80)), (SenderRole::Caller, ("12000", 30))] {
+        let script = r#"printf '\1\0\0\5%s' "$BLINDRELAY_AUDIO_BITRATE"; exec sleep 600"#;
+        let mut source = Source::from_script(script, role);
+        source.follows_audio_bitrate = true;
+        let totals = &mut Totals::default();
+        for (advice, (expected_bitrate, expected_length)) in
+            [(None, ("32000", 80)), (Some(12_000), ("12000", 30)), (None, next_call)]
+        {
+            match advice {
+                Some(bits_per_second) => {
+                    source.set_audio_bitrate(bits_per_second);
+                    source.follow_audio_bitrate(bits_per_second, totals).unwrap();
+                }
+                None => source.start(totals).unwrap(),
+            }
+            let input = std::future::poll_fn(|context| source.poll_input(context)).await.unwrap().unwrap();
+            assert_eq!(
+                (&input.frames[0].frame.payload[..], input.frames[0].padded_length),
+                (expected_bitrate.as_bytes(), expected_length)
+            );
         }
-        let input = std::future::poll_fn(|context| source.poll_input(context)).await.unwrap().unwrap();
-        assert_eq!(
-            (&input.frames[0].frame.payload[..], input.frames[0].padded_length),
-            (expected_bitrate.as_bytes(), expected_length)
-        );
     }
 }

@@ -117,15 +117,26 @@ fn cue_between_two_slides_arrives() {
 }
 
 #[test]
+fn question_before_the_first_frame_is_a_success() {
+    let cluster = Cluster::start(1, 1);
+    let _publisher = cluster.start_publisher("--input - --questions");
+    let mut asker = cluster.start_viewer("ada", "--ask Why? --duration 10s");
+    wait_for_question_state(&asker, "queued");
+    asker.assert_exit(0);
+}
+
+#[test]
 fn unusable_flags_fail_before_any_traffic() {
     let cluster = Cluster::create(1, 1);
     cluster.write_file("subrip.srt", "1\n00:00:01,000 --> 00:00:02,000\nText\n");
     cluster.write_file("empty.vtt", "WEBVTT\n");
+    create_pipe(&cluster, "pipe");
     for (flags, cause) in [
         ("--captions subrip.srt", "line 2: expected WebVTT times"),
         ("--captions empty.vtt", "has no cue"),
         ("--captions missing.vtt", "missing.vtt"),
         ("--moderation-input empty.vtt", "not a pipe"),
+        ("--captions pipe --moderation-input pipe", "a pipe or a terminal each"),
         ("--start-time 18:00", "expected a time in UTC"),
         (&format!("--title {}", "a".repeat(201)), "the limit is 200"),
     ] {

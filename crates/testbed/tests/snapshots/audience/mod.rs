@@ -7,7 +7,7 @@ mod questions;
 use std::time::Duration;
 
 use blindrelay_client::node::audience::{BroadcastInfo, Caption};
-use blindrelay_client::node::{UplinkHealth, ViewerEvent, ViewerState};
+use blindrelay_client::node::{PublisherEvent, UplinkHealth, ViewerEvent, ViewerState};
 use blindrelay_proto::{Track, UnixTime};
 
 use self::network::{Network, Viewer};
@@ -49,6 +49,74 @@ fn info_is_cleared_when_the_next_publisher_has_none() {
     network.restart_publisher(network.deployment.issue_publisher(0));
     network.run_for(8);
     assert_eq!(*network.viewers[0].node.info(), BroadcastInfo::default());
+}
+
+#[test]
+fn info_of_an_earlier_broadcast_is_cleared_before_the_first_frame_of_the_next() {
+    for (has_ended, timeout_s) in [(true, 2), (false, 10)] {
+        let mut network = Network::start_with_questions(0, 1);
+        network.tracks.clear();
+        if has_ended {
+            network.publisher.stop(network.now);
+        }
+        network.run_for(6);
+        assert!(network.viewers[0].node.info().accepts_questions);
+        network.restart_publisher(network.deployment.issue_publisher(0));
+        network.run_for(timeout_s);
+        assert_eq!(*network.viewers[0].node.info(), BroadcastInfo::default(), "has_ended = {has_ended}");
+    }
+}
+
+#[test]
+fn start_time_is_withdrawn_when_a_broadcast_that_has_started_pauses() {
+    let mut network = Network::start_with_questions(0, 1);
+    for expected in [Some(UnixTime(900)), None, None] {
+        network.edit_info(|info| info.start_time = Some(UnixTime(900)));
+        network.run_for(3);
+        assert_eq!(network.viewers[0].node.info().start_time, expected);
+        network.tracks.clear();
+    }
+}
+
+#[test]
+fn outage_does_not_change_the_info() {
+    let mut network = Network::start_with_questions(0, 1);
+    for duration_ms in [6300, 6500, 6700] {
+        network.run_outage(Some(0), duration_ms);
+        network.run_for(8);
+    }
+    let infos =
+        network.viewers[0].filter_events(|it| if let ViewerEvent::Info(info) = it { Some(info.clone()) } else { None });
+    assert_eq!(infos, [network.publisher.info().clone()]);
+}
+
+#[test]
+fn long_caption_arrives_once_beside_many_short_ones() {
+    let mut network = Network::start_with_questions(0, 1);
+    for duration_s in [300].into_iter().chain([1; 40]) {
+        network.publisher.send_caption(network.now, Caption::new("Text", Duration::from_secs(duration_s))).unwrap();
+        network.run_for(1);
+    }
+    assert_eq!(list_captions(&network.viewers[0]).len(), 41);
+}
+
+#[test]
+fn caption_counts_as_sent_only_if_a_relay_confirms_it() {
+    for (duration_s, outage_ms, is_sent) in [(3, 0, true), (3, 15_000, false), (60, 15_000, true)] {
+        let mut network = Network::start_with_questions(0, 1);
+        let id =
+            network.publisher.send_caption(network.now, Caption::new("Text", Duration::from_secs(duration_s))).unwrap();
+        network.run_outage(None, outage_ms);
+        network.run_for(15);
+        let is_outcome =
+            |event: &_| matches!(event, PublisherEvent::CaptionSent { .. } | PublisherEvent::CaptionExpired { .. });
+        let outcomes = Vec::from_iter(std::iter::from_fn(|| network.publisher.poll_event()).filter(is_outcome));
+        assert_eq!(
+            outcomes,
+            [if is_sent { PublisherEvent::CaptionSent { id } } else { PublisherEvent::CaptionExpired { id } }]
+        );
+        assert_eq!(list_captions(&network.viewers[0]).len(), usize::from(is_sent));
+    }
 }
 
 #[test]

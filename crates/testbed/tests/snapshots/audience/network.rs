@@ -173,6 +173,20 @@ impl Network {
         self.cut_paths.extend((1..=ADMINISTRATOR_PORT).map(|port| [port, FIRST_DISTRIBUTOR_PORT]));
     }
 
+    /// Passes no datagram between the viewer at `viewer_index`, or else the publisher, and any relay for `duration_ms`.
+    pub fn run_outage(&mut self, viewer_index: Option<u16>, duration_ms: u64) {
+        let port = viewer_index.map_or(self.publisher_port, |index| FIRST_VIEWER_PORT + index);
+        let cut_paths = self.cut_paths.clone();
+        self.cut_paths.extend((1..=RELAY_COUNT).map(|relay_port| [port, relay_port]));
+        self.run_for_ms(duration_ms);
+        self.cut_paths = cut_paths;
+    }
+
+    /// Passes no further datagram between the first viewer and its current relay.
+    pub fn cut_viewer_from_relay(&mut self) {
+        self.cut_paths.push([FIRST_VIEWER_PORT, self.viewers[0].node.get_relay().unwrap().port()]);
+    }
+
     pub fn cut_publisher_from_roster(&mut self) {
         self.cut_paths.push([self.publisher_port, ROSTER_PORT]);
     }

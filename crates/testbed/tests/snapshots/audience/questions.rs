@@ -40,10 +40,42 @@ fn muted_asker_is_refused_until_it_is_unmuted() {
         for (is_muted, text) in [(true, "Spam"), (false, "Sorry")] {
             network.publisher.set_muted(network.deployment.get_subscriber(0), is_muted);
             network.ask_question(0, text).unwrap();
-            network.run_for(12);
+            network.run_for(2);
+            let expected_error = if is_muted { AskError::Muted } else { AskError::TooFrequent };
+            assert_eq!(network.ask_question(0, text), Err(expected_error));
+            network.run_for(10);
         }
         assert_eq!(network.viewers[0].list_question_states(), [Sending, Queued, Muted, Sending, Queued, Received]);
         assert_eq!(network.take_questions(), ["Sorry"]);
+    }
+}
+
+#[test]
+fn question_is_not_reported_as_closed_while_its_state_is_unknown() {
+    let mut network = Network::start_with_questions(2, 1);
+    network.ask_question(0, "Why?").unwrap();
+    // The question has left, and its state is lost.
+    network.run_for_ms(20);
+    network.cut_viewer_from_relay();
+    network.run_outage(Some(0), 2000);
+    assert_eq!(network.take_questions(), ["Why?"]);
+    network.edit_info(|info| info.accepts_questions = false);
+    network.run_outage(Some(0), 5000);
+    network.run_for(40);
+    assert_eq!(network.viewers[0].list_question_states(), [Sending, Received]);
+}
+
+#[test]
+fn asker_learns_of_a_receipt_that_was_lost_with_its_relay() {
+    for distributor_count in DISTRIBUTOR_COUNTS {
+        let mut network = Network::start_with_questions(distributor_count, 1);
+        network.questions = None;
+        network.ask_question(0, "Why?").unwrap();
+        network.run_for(2);
+        network.cut_viewer_from_relay();
+        network.questions = Some(Vec::new());
+        network.run_for(20);
+        assert_eq!(network.viewers[0].list_question_states(), [Sending, Queued, Received]);
     }
 }
 
