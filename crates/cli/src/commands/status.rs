@@ -9,8 +9,8 @@ use blindrelay_client::admin::{
     RosterState, SubscriberState, probe_gateways,
 };
 use blindrelay_net::get_now;
-use blindrelay_proto::ManifestId;
 use blindrelay_proto::timeouts::VIEW_LEASE;
+use blindrelay_proto::{ManifestId, StreamId};
 use clap::Args;
 use serde::Serialize;
 use serde_json::json;
@@ -28,6 +28,8 @@ use crate::output::{format_count, format_table};
 
 /// A frame, heartbeat or roster probe counts as current for this long.
 const MAX_ACTIVITY_AGE: Duration = Duration::from_secs(3);
+/// A publisher that has gone live describes its view and its input to the roster within this time.
+const FIRST_REPORT_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(Args)]
 pub struct StatusOptions {
@@ -99,7 +101,7 @@ pub async fn show_status(context: &Context, options: StatusOptions) -> Result<()
     let admin = &session.admin;
     let channel_id = options.channel.as_ref().map(|name| admin.get_channel(name));
     let (status, mut distributors, mut gateways) = tokio::join!(
-        admin.get_status(channel_id),
+        get_settled_status(&session, channel_id),
         admin.get_distributor_status(channel_id),
         probe_gateways(admin.trust(), options.admin.timeout)
     );
@@ -207,6 +209,23 @@ pub async fn show_status(context: &Context, options: StatusOptions) -> Result<()
         ));
     }
     Ok(())
+}
+
+/// Returns the status of the cluster and of `channel`. It asks again if a relay has frames of a publisher that the roster
+/// cannot describe yet, since those may carry only its title.
+async fn get_settled_status(session: &AdminSession, channel: Option<StreamId>) -> Result<ClusterStatus, AdminError> {
+    let status = session.admin.get_status(channel).await?;
+    let has_frames = status
+        .relays
+        .iter()
+        .filter_map(|relay| relay.status)
+        .any(|relay| relay.has_publisher && relay.frame_age_ms.is_some());
+    let has_view = status.roster.iter().any(|node| node.status.and_then(|node| node.publisher?.view_age).is_some());
+    if !has_frames || has_view || !has_roster_majority(&status) {
+        return Ok(status);
+    }
+    tokio::time::sleep(FIRST_REPORT_DELAY).await;
+    session.admin.get_status(channel).await
 }
 
 /// Describes the first readable subscriber list in the working directory that has a removal which the roster lacks.
