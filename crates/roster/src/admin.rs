@@ -270,6 +270,7 @@ impl AdminNode {
     /// have stored them, or after 5 s.
     pub fn start_push(&mut self, now: Now) -> RequestId {
         self.links.start_sharing(&mut self.endpoint);
+        self.follow_applied_roster(now);
         let deadline = now.instant + limit_survey_timeout(self.coordinator.timeout, PUSH_TIMEOUT);
         let next_poll = Some(now.instant + PUSH_POLL_INTERVAL);
         self.start_survey(Survey { channel: None, start: now.instant, deadline, next_poll, statuses: BTreeMap::new() })
@@ -277,9 +278,19 @@ impl AdminNode {
 
     /// Adopts the manifests of `trust`. Pending requests start over if a node has moved or was replaced.
     pub fn merge_trust(&mut self, now: Now, trust: &Trust) {
-        if self.links.merge_trust(now.instant, &mut self.endpoint, trust) < Change::Address {
-            return;
+        if self.links.merge_trust(now.instant, &mut self.endpoint, trust) >= Change::Address {
+            self.restart_requests(now);
         }
+    }
+
+    /// Keeps a roster change that is signed and not yet pushed from cutting this client off.
+    fn follow_applied_roster(&mut self, now: Now) {
+        if self.links.follow_applied_roster(&mut self.endpoint, &self.received_trust) == Change::Membership {
+            self.restart_requests(now);
+        }
+    }
+
+    fn restart_requests(&mut self, now: Now) {
         self.coordinator.set_membership(self.links.membership().hash, self.links.get_node_count());
         self.node_times.clear();
         for survey in self.surveys.values_mut() {
@@ -384,6 +395,7 @@ impl AdminNode {
             LinkEvent::Connected(slot) => {
                 self.transfers.entry(slot).or_default().handle_connection();
                 self.repeat_surveys(slot);
+                self.follow_applied_roster(now);
             }
             LinkEvent::Refused(error) => {
                 let error = RequestError::Refused(Refusal::Untrusted(error));
@@ -398,6 +410,7 @@ impl AdminNode {
                 }
                 let trust = self.links.verify_manifests(now, &mut self.endpoint, manifests);
                 self.merge_trust(now, &trust);
+                self.follow_applied_roster(now);
             }
             LinkEvent::Reply { slot, reply, .. } => self.handle_reply(now.instant, slot, reply),
         }

@@ -113,6 +113,8 @@ pub(crate) struct NodeLinks {
     /// Whether the nodes are sent the manifests that they lack.
     is_sharing: bool,
     membership: Membership,
+    /// The latest ID of `trust` that a node was seen to apply.
+    confirmed_id: Option<ManifestId>,
     identity: Identity,
     principal: Principal,
     /// By slot.
@@ -125,6 +127,7 @@ impl NodeLinks {
             manifest_ids: [trust.manifest_id()].into(),
             is_sharing,
             membership: Membership::new(&trust),
+            confirmed_id: None,
             trust,
             identity,
             principal,
@@ -262,6 +265,29 @@ impl NodeLinks {
             }
         }
         change
+    }
+
+    /// Links to the roster of `received`, the newest manifest that the nodes have sent, while a majority of this side's
+    /// roster still awaits a roster change. It returns to this side's once a node has that, or is sent it.
+    pub fn follow_applied_roster(&mut self, endpoint: &mut Endpoint, received: &Trust) -> Change {
+        let (id, own_membership) = (self.trust.manifest_id(), Membership::new(&self.trust));
+        let peer_ids = || self.connections.iter().filter_map(|connection| Some(connection.exchange?.peer_id));
+        if self.is_sharing || peer_ids().any(|peer_id| peer_id.hash() == id.hash()) {
+            self.confirmed_id = Some(id);
+        }
+        let has_old_majority = self.membership.hash != own_membership.hash
+            || peer_ids().filter(|peer_id| received.descends_from(*peer_id)).count() > self.get_node_count() / 2;
+        let is_pending = self.confirmed_id != Some(id)
+            && has_old_majority
+            && received.manifest().is_some()
+            && self.trust.descends_from(received.manifest_id());
+        let membership = if is_pending { Membership::new(received) } else { own_membership };
+        if membership.hash == self.membership.hash {
+            return Change::None;
+        }
+        self.membership = membership;
+        self.reconnect(endpoint);
+        Change::Membership
     }
 
     /// Sends `request` reliably if the node in `slot` can answer it, and otherwise discards it.

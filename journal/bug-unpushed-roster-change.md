@@ -1,0 +1,16 @@
+# A roster change that was signed and not pushed blocked removals
+
+Found by a model that tested the operator's tools.
+
+**How it showed.** After `manifest sign --change-roster`, `subscriber remove` in that directory exited with 3, and `status` called serving nodes `unreachable`.
+
+**Cause.** The client stated the membership of its own manifest, and a link with another membership can only exchange manifests. The client withholds
+its manifest until a push, so neither side ever changed.
+
+**Fix.** An administrator's client uses the roster of the manifest that the nodes send, while a majority of its own roster applies that or an older one.
+The new roster then cannot be serving. The client returns to its own roster once any node has its manifest, and for a push.
+
+Following any single node was rejected: the restored former only node of a grown roster could then confirm a removal alone. So a change whose running old
+nodes are no majority of the new roster, such as from one node to three, still blocks commands. Its procedure stops the roster before the signature.
+
+**Test.** `signed_roster_change_that_is_not_pushed_blocks_no_command`.
