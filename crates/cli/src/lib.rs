@@ -248,8 +248,8 @@ pub fn run_process() -> ExitCode {
         if error.downcast_ref::<io::Error>().is_none_or(|error| error.kind() != io::ErrorKind::BrokenPipe) {
             // The flag is read directly, because it also applies when parsing has failed.
             let output = Output { is_json: std::env::args_os().any(|argument| argument == "--json") };
-            let value = json!({ "error": format!("{error:#}"), "exit_code": exit_code });
-            output.print_notice(value, format_args!("error: {error:#}"));
+            let message = blindrelay_client::store::redact_secrets(&format!("{error:#}"));
+            output.print_notice(json!({ "error": message, "exit_code": exit_code }), format_args!("error: {message}"));
         }
         exit_code.into()
     });

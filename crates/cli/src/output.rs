@@ -57,7 +57,8 @@ impl Output {
 
     /// Prints a warning on standard error.
     pub fn print_warning(self, message: impl Display) {
-        self.print_notice(json!({ "warning": message.to_string() }), format_args!("warning: {message}"));
+        let message = blindrelay_client::store::redact_secrets(&message.to_string());
+        self.print_notice(json!({ "warning": message }), format_args!("warning: {message}"));
     }
 
     /// Returns a progress bar, which is drawn only on a terminal and is erased when dropped.

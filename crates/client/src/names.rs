@@ -45,9 +45,12 @@ fn strip_display_name(text: &str) -> &str {
     }
 }
 
-/// Quotes the start of `text` for an error message.
+/// Quotes the start of `text` for an error message, without any key, ticket or invite in it.
 pub fn quote_excerpt(text: &str) -> String {
-    match text.char_indices().nth(60) {
+    const MAX_CHARACTER_COUNT: usize = 60;
+    // A secret that starts in the excerpt is recognized within this part, and a cell can be long.
+    let text = crate::store::redact_secrets(&text[..text.floor_char_boundary(MAX_CHARACTER_COUNT * 8)]);
+    match text.char_indices().nth(MAX_CHARACTER_COUNT) {
         Some((index, _)) => format!("{:?}...", &text[..index]),
         None => format!("{text:?}"),
     }

@@ -149,3 +149,24 @@ fn directory_is_not_locked_while_a_new_passphrase_is_read() {
     let table = cluster.run_command("credential list");
     assert!(table.contains("monitor") && table.contains("revoked"), "{table}");
 }
+
+#[test]
+fn secret_in_place_of_other_input_is_not_repeated() {
+    let cluster = Cluster::create(1, 1);
+    cluster.run_command("key create ben.key");
+    let key = cluster.read_file("ben.key").lines().next().unwrap().to_owned();
+    let link = cluster.run_command("invite create source --link https://call.example.org/").trim().to_owned();
+    for arguments in [
+        "subscriber remove --file ben.key --channel news".to_owned(),
+        "manifest sign ben.key".to_owned(),
+        format!("subscriber add ben@example.org --channel news --public-key {key}"),
+        format!("subscriber remove {link} --channel news"),
+        format!("status --site {link} --json"),
+        format!("status --credential {key}"),
+    ] {
+        let (exit_code, process) = cluster.run_to_exit(&arguments);
+        let stderr = process.get_stderr();
+        assert_eq!(exit_code, 2, "{stderr}");
+        assert!(!stderr.contains(&key[20..30]) && !stderr.contains(&link[30..40]), "{stderr}");
+    }
+}
