@@ -15,7 +15,7 @@ In each case a confirmed removal was lost, and no node reported `data-loss`.
 | Another organization's database | Its manifests; the node does not start |
 | `cp` over the open file | redb's super-header, compared before each transaction |
 | The running node's directory replaced by a copy | An absolute path; the relative one followed the old directory |
-| A key restored from a read-only mount, or from before its first start, without a database | The key file's identity |
+| A key restored from a read-only mount, or from before its first start, without a database | The key file's identity, which [ends at the first start](bug-restored-key-in-place.md) |
 
 ## Cause
 

@@ -53,7 +53,11 @@ pub fn classify_error(error: &anyhow::Error) -> FailureKind {
         if let Some(failure) = cause.downcast_ref::<Failure>() {
             Some(failure.kind)
         } else if let Some(error) = cause.downcast_ref::<FileError>() {
-            Some(if matches!(error, FileError::Write { .. }) { FailureKind::Other } else { FailureKind::InvalidInput })
+            Some(match error {
+                FileError::Write { .. } => FailureKind::Other,
+                FileError::Read { cause, .. } => classify_read_error(cause),
+                _ => FailureKind::InvalidInput,
+            })
         } else if let Some(error) = cause.downcast_ref::<AdminError>() {
             Some(match error {
                 AdminError::Untrusted(error) => classify_trust_error(*error),
@@ -67,6 +71,11 @@ pub fn classify_error(error: &anyhow::Error) -> FailureKind {
         }
     };
     error.chain().find_map(classify_cause).unwrap_or(FailureKind::Other)
+}
+
+/// Returns the class of a failed read. The services' units do not restart after [`FailureKind::InvalidInput`].
+pub fn classify_read_error(error: &std::io::Error) -> FailureKind {
+    if blindrelay_net::is_transient_error(error) { FailureKind::Other } else { FailureKind::InvalidInput }
 }
 
 /// Returns the class of a node's refusal of a client.

@@ -1,8 +1,20 @@
 //! Queries of the routing table.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::sync::OnceLock;
 
-use crate::Interface;
+use crate::{Interface, is_transient_error};
+
+/// Returns `::`, which serves both address families, or `0.0.0.0` if the system lacks IPv6.
+pub fn get_unspecified_ip() -> IpAddr {
+    static HAS_IPV6: OnceLock<bool> = OnceLock::new();
+    let has_ipv6 = HAS_IPV6.get().copied().unwrap_or_else(|| match UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)) {
+        // The caller's own socket then fails or has IPv6, instead of silently lacking it.
+        Err(error) if is_transient_error(&error) => true,
+        result => *HAS_IPV6.get_or_init(|| result.is_ok()),
+    });
+    if has_ipv6 { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() }
+}
 
 /// Returns whether this machine has a route to `address`.
 ///

@@ -135,8 +135,10 @@ impl Authority {
         staged_manifest.share_with_directory_group()?;
         // A copy keeps this mode, and a web server or a node reads it as another user.
         staged_manifest.share_for_reading()?;
-        self.credentials.save(&self.credentials_path)?;
+        let staged_list = StagedFile::with_line(&self.credentials_path, &self.credentials.to_text())?;
+        // Only the manifest puts a revocation into effect, and the next signature copies it into the list.
         staged_manifest.replace()?;
+        staged_list.replace()?;
         self.manifest_file = Some(file);
         save_discarded_forks(&self.manifest_path, &[])?;
         Ok(manifest)

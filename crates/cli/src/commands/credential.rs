@@ -215,12 +215,22 @@ fn list_credentials(context: &Context, options: &OrganizationOptions, manifest_p
     let (mut values, mut rows) = (Vec::new(), Vec::new());
     for (name, entry) in options.load_credential_list()?.entries {
         let (role, expiry) = (get_role_name(entry.credential.role), entry.credential.expiry);
-        let is_revoked = entry.is_revoked
-            || trust.as_ref().is_some_and(|trust| trust.is_revoked(&entry.credential.identity.signing));
-        if !is_revoked {
-            context.warn_about_expiry(&format!("the credential {name}"), expiry);
-        }
-        let (state, expiry) = (describe_state(expiry, is_revoked.then_some("revoked")), format_time(expiry));
+        let is_signed = trust.as_ref().map(|trust| trust.is_revoked(&entry.credential.identity.signing));
+        let revoked_label = match (is_signed, entry.is_revoked) {
+            (Some(true), _) | (None, true) => Some("revoked"),
+            (Some(false), true) => {
+                context.output.print_warning(format_args!(
+                    "{manifest_path:?} lacks the revocation of {name}; run `manifest pull`, and if that does not add \
+                     it, `credential revoke` and `manifest push`"
+                ));
+                Some("revocation-unsigned")
+            }
+            (_, false) => {
+                context.warn_about_expiry(&format!("the credential {name}"), expiry);
+                None
+            }
+        };
+        let (state, expiry) = (describe_state(expiry, revoked_label), format_time(expiry));
         values.push(
             json!({ "name": name, "role": role, "channel": entry.channel_name, "state": state, "expiry": expiry }),
         );

@@ -109,7 +109,13 @@ pub enum InviteCommand {
     /// List the invites that have not been revoked
     #[command(after_help = "Examples:
   blindrelay invite list")]
-    List(ReporterOptions),
+    List {
+        /// The signed manifest, which may revoke the reporter's credential
+        #[arg(long, value_name = "FILE", default_value = MANIFEST_PATH)]
+        manifest: PathBuf,
+        #[command(flatten)]
+        reporter: ReporterOptions,
+    },
     /// Revoke an invite; a running listener ends its call and refuses it from then on
     #[command(after_help = "Examples:
   blindrelay invite revoke source-1")]
@@ -147,22 +153,7 @@ impl InviteCommand {
                 create_invite(&reporter, &name, zone.as_deref(), link.as_ref(), expiry, &mut destination)?;
                 destination.commit(context, "invite", &name, expiry)
             }
-            Self::List(reporter) => {
-                let (mut values, mut rows) = (Vec::new(), Vec::new());
-                let store = reporter.open_store(context)?;
-                store.load_list()?.1.into_iter().for_each(|warning| context.output.print_warning(warning));
-                for (name, entry, status) in store.load_invites()? {
-                    let state = match status {
-                        InviteStatus::Unconfirmed => "unconfirmed",
-                        InviteStatus::Foreign => "other-credential",
-                        _ => describe_state(entry.expiry, None),
-                    };
-                    let expiry = format_time(entry.expiry);
-                    values.push(json!({ "name": name, "state": state, "expiry": expiry }));
-                    rows.push([name, state.to_owned(), expiry]);
-                }
-                Ok(context.output.print_result(values, format_table(["NAME", "STATE", "EXPIRY"], rows))?)
-            }
+            Self::List { manifest, reporter } => list_invites(context, &reporter, &manifest),
             Self::Revoke { name, reporter } => {
                 let store = reporter.open_store(context)?;
                 store.update_list(|list| match list.entries.remove(&name) {
@@ -181,6 +172,31 @@ impl InviteCommand {
             }
         }
     }
+}
+
+fn list_invites(context: &Context, reporter: &ReporterOptions, manifest_path: &Path) -> Result<()> {
+    let credential: CredentialFile = context.load_secret(&reporter.credential)?;
+    let store = reporter.create_store(&credential)?;
+    store.load_list()?.1.into_iter().for_each(|warning| context.output.print_warning(warning));
+    // The names are needed to revoke an invite, which works without a manifest.
+    let trust = manifest_path.exists().then(|| read_trust(manifest_path)).transpose().unwrap_or_else(|cause| {
+        context.output.print_warning(format_args!("{cause:#}; the credential may be revoked"));
+        None
+    });
+    let is_revoked = trust.is_some_and(|trust| trust.is_revoked(&credential.credential().identity.signing));
+    let (mut values, mut rows) = (Vec::new(), Vec::new());
+    for (name, entry, status) in store.load_invites()? {
+        let state = match status {
+            InviteStatus::Foreign => "other-credential",
+            _ if is_revoked => "issuer-revoked",
+            InviteStatus::Unconfirmed => "unconfirmed",
+            _ => describe_state(entry.expiry, None),
+        };
+        let expiry = format_time(entry.expiry);
+        values.push(json!({ "name": name, "state": state, "expiry": expiry }));
+        rows.push([name, state.to_owned(), expiry]);
+    }
+    Ok(context.output.print_result(values, format_table(["NAME", "STATE", "EXPIRY"], rows))?)
 }
 
 /// Confirms the unconfirmed invites among `names`, or all of them, and returns their names.

@@ -10,7 +10,7 @@ use serde_json::json;
 
 use crate::context::{Context, check_absent};
 use crate::daemon::NODE_KEY_PATH;
-use crate::daemon::roster::mark_key_as_original;
+use crate::daemon::roster_key::mark_key_as_original;
 
 #[derive(Subcommand)]
 pub enum KeyCommand {

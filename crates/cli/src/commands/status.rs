@@ -10,7 +10,7 @@ use blindrelay_client::admin::{
 };
 use blindrelay_net::get_now;
 use blindrelay_proto::timeouts::VIEW_LEASE;
-use blindrelay_proto::{ManifestId, StreamId};
+use blindrelay_proto::{ManifestId, Serial, StreamId};
 use clap::Args;
 use serde::Serialize;
 use serde_json::json;
@@ -30,6 +30,8 @@ use crate::output::{format_count, format_table};
 const MAX_ACTIVITY_AGE: Duration = Duration::from_secs(3);
 /// A publisher that has gone live describes its view and its input to the roster within this time.
 const FIRST_REPORT_DELAY: Duration = Duration::from_millis(500);
+/// The gap serial of a roster that was upgraded from the release 0.1.0, and has lost nothing.
+const UPGRADE_GAP_SERIAL: Serial = Serial(1);
 
 #[derive(Args)]
 pub struct StatusOptions {
@@ -143,7 +145,7 @@ pub async fn show_status(context: &Context, options: StatusOptions) -> Result<()
     }
     let id = admin.trust().manifest_id();
     let unhealthy_count = nodes.iter().filter(|node| node.state != "serving").count();
-    let rollback = if has_roster_majority(&status) { find_rollback(&session).await } else { Ok(None) };
+    let rollback = if has_roster_majority(&status) { find_rollback(context, &session).await } else { Ok(None) };
     let has_expired = admin.get_newest_trust().manifest().is_some_and(|manifest| is_expired(manifest.expiry));
     let failed_gateway_count = gateways.iter().filter(|gateway| gateway.state != GatewayState::Serving).count();
     let is_healthy = unhealthy_count + failed_gateway_count == 0
@@ -177,6 +179,8 @@ pub async fn show_status(context: &Context, options: StatusOptions) -> Result<()
     if unhealthy_count > 0 {
         let consequence = if has_roster_majority(&status) {
             ""
+        } else if nodes.iter().all(|node| node.manifest.is_none()) {
+            "; unless this host is cut off, the roster has no majority, so broadcasts are paused and removals fail"
         } else {
             "; the roster has no majority, so broadcasts are paused and removals fail"
         };
@@ -228,14 +232,29 @@ async fn get_settled_status(session: &AdminSession, channel: Option<StreamId>) -
     session.admin.get_status(channel).await
 }
 
-/// Describes the first readable subscriber list in the working directory that has a removal which the roster lacks.
-async fn find_rollback(session: &AdminSession) -> Result<Option<String>> {
+/// Describes the first subscriber list in the working directory that has a removal which the roster lacks. A list that
+/// cannot be read may have one while its channel has not recovered from an accepted data loss.
+async fn find_rollback(context: &Context, session: &AdminSession) -> Result<Option<String>> {
+    let admin = &session.admin;
     for name in find_channel_names().unwrap_or_default() {
-        if let Ok(Some(list)) = SubscriberStore::for_credential(&session.credential, &name).load_optional()
-            && let count @ 1.. = count_lost_removals(&session.admin, &list).await?
-        {
-            return Ok(Some(describe_rollback(&list, count)));
+        let cause = match SubscriberStore::for_credential(&session.credential, &name).load_optional() {
+            Ok(None) => continue,
+            Ok(Some(list)) => match count_lost_removals(admin, &list).await? {
+                0 => continue,
+                count => return Ok(Some(describe_rollback(&list, count))),
+            },
+            Err(_) if session.credential.name_key.is_none() => "only an administrator can read it".to_owned(),
+            Err(cause) => format!("{cause:#}"),
+        };
+        let has_lost_data = admin.read_gap_serial().await? > UPGRADE_GAP_SERIAL;
+        if has_lost_data && !admin.list_holders(admin.get_channel(&name)).await?.is_complete {
+            return Ok(Some(format!(
+                "{name} has not recovered from the roster's data loss, so removed tickets may play; run `subscriber \
+                 sync --record-local-list` in every administrator's directory"
+            )));
         }
+        let path = get_list_path(&name);
+        context.output.print_warning(format_args!("{path:?} was not checked for lost removals: {cause}"));
     }
     Ok(None)
 }
@@ -315,8 +334,10 @@ fn get_channel_state(
         ChannelState::NoRelay
     } else if has_heartbeats || publisher.is_some() {
         ChannelState::Paused
-    } else {
+    } else if has_majority || has_all_relays {
         ChannelState::Offline
+    } else {
+        ChannelState::Unknown
     }
 }
 

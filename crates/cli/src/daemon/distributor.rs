@@ -15,6 +15,7 @@ use tracing::info;
 
 use super::manifest::{load_node_trust, refresh_trust};
 use super::metrics::{Health, Sample};
+use super::reachability::ProbingDistributor;
 use super::{Monitor, NodeOptions, NodeSetup, Service, StopReason};
 use crate::context::Context;
 
@@ -76,19 +77,22 @@ impl DistributorService {
     }
 }
 
-fn run_node(mut node: DistributorNode, mut event_loop: EventLoop, shared: &Shared) {
+fn run_node(node: DistributorNode, mut event_loop: EventLoop, shared: &Shared) {
+    let mut distributor = ProbingDistributor::new(node, get_now().instant, Entropy::from_system());
     let mut jobs = JobPool::new(1, Some(event_loop.create_waker()));
     let mut next_exchange = Instant::ZERO;
     while !shared.is_stopped.load(Ordering::Relaxed) {
-        event_loop.wait_and_receive(&mut node, Some(next_exchange));
+        event_loop.wait_and_receive(&mut distributor, Some(next_exchange));
         while let Some(result) = jobs.take_result() {
-            node.handle_job_result(get_now(), result);
+            distributor.node.handle_job_result(get_now(), result);
         }
-        let now = event_loop.flush(&mut node);
-        jobs.submit_jobs(|| node.poll_job().map(|job| Box::new(move || job.run()) as _));
+        let now = event_loop.flush(&mut distributor);
+        jobs.submit_jobs(|| distributor.node.poll_job().map(|job| Box::new(move || job.run()) as _));
         if now.instant >= next_exchange {
             next_exchange = now.instant + EXCHANGE_INTERVAL;
-            let sample = create_sample(now, &node, &event_loop.socket().get_counters());
+            distributor.update_probes(now);
+            let node = &mut distributor.node;
+            let sample = create_sample(now, node, &event_loop.socket().get_counters());
             let mut state = shared.lock_state();
             node.merge_trust(&state.trust);
             node.set_stored_manifest(state.stored_manifest);
@@ -104,7 +108,7 @@ fn create_sample(now: Now, node: &DistributorNode, socket_counters: &Counters) -
     let mut events = node.counters();
     events.merge(socket_counters);
     Sample {
-        health: match channels.iter().filter_map(|channel| channel.fault).max() {
+        health: match node.get_fault(now) {
             None => Health::Serving,
             Some(ChannelFault::NoRoster) => Health::Paused,
             Some(_) => Health::Unreachable,

@@ -10,11 +10,13 @@ pub mod http;
 mod manifest;
 pub mod membership;
 pub mod metrics;
+mod reachability;
 pub mod relay;
 pub mod roster;
+pub mod roster_key;
 mod tunnels;
 
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -22,7 +24,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
 use blindrelay_client::store::{PrivateKey, Record};
-use blindrelay_net::{Socket, get_now};
+use blindrelay_net::{Socket, get_now, get_unspecified_ip};
 use blindrelay_proto::{Contact, Identity, Manifest, ManifestId, Trust};
 use clap::Args;
 use signal_hook::consts::{SIGINT, SIGTERM};
@@ -164,11 +166,7 @@ fn select_bind_address(advertised: SocketAddr, address_count: usize) -> SocketAd
 
 /// Prefers a dual-stack socket, since peers may have either address family.
 fn get_unspecified_address(port: u16) -> SocketAddr {
-    if UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)).is_ok() {
-        (Ipv6Addr::UNSPECIFIED, port).into()
-    } else {
-        (Ipv4Addr::UNSPECIFIED, port).into()
-    }
+    (get_unspecified_ip(), port).into()
 }
 
 /// Returns a flag that SIGTERM or SIGINT sets.

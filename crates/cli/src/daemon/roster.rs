@@ -1,14 +1,11 @@
 //! `roster`.
 
 use std::cell::Cell;
-use std::fs::{File, OpenOptions};
-use std::io::{self, Write as _};
 use std::path::{Path, PathBuf};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use anyhow::{Context as _, Result, anyhow, ensure};
-use blindrelay_net::FileIdentity;
+use anyhow::{Result, anyhow, ensure};
 use blindrelay_net::{Socket, get_now};
 use blindrelay_proto::{Identity, ManifestId, Reachable, Trust};
 use blindrelay_roster::server::{self, ServerConfig, ServerError, ServerHandle};
@@ -19,14 +16,13 @@ use serde_json::json;
 use tracing::{error, info, warn};
 
 use super::metrics::{Health, Sample};
+use super::roster_key::RosterKeyFile;
 use super::{Monitor, NodeKeyOption, NodeOptions, NodeSetup, Service, StopReason};
 use crate::context::Context;
 
 /// The default path of the database.
 pub const DATABASE_PATH: &str = "roster.redb";
 const START_POLL_INTERVAL: Duration = Duration::from_millis(5);
-/// Follows the record in a key file that has had a database. Readers of keys ignore text around the record.
-const USED_KEY_MARKER: &str = "# This key has run a roster node. Keep this line: it detects a lost database.";
 const DATA_LOSS_MESSAGE: &str = "too many roster databases are missing or restored, so removed tickets could play again; \
     start the nodes with their databases, or stop each node that reports this and run it once with --accept-data-loss";
 const RESTORE_MESSAGE: &str = "a publisher has restored removals that this node had lost; if disks were rolled back, \
@@ -134,58 +130,21 @@ impl Service for RosterService {
     }
 }
 
-/// Returns a line that is true only of `key_file` itself, and not of its copies.
-fn format_origin_line(key_file: &File) -> io::Result<String> {
-    let identity = FileIdentity::from_file(key_file)?;
-    Ok(format!("# The original of this key is the file {identity}. Only that can start a new roster."))
-}
-
-fn append_line(mut file: &File, line: &str) -> io::Result<()> {
-    file.write_all(format!("{line}\n").as_bytes()).and_then(|()| file.sync_all())
-}
-
-/// Records in a new key file that it is not a backup.
-pub fn mark_key_as_original(key_path: &Path) -> Result<()> {
-    let file = OpenOptions::new().append(true).open(key_path);
-    let result = file.and_then(|file| append_line(&file, &format_origin_line(&file)?));
-    result.with_context(|| format!("cannot write {key_path:?}"))
-}
-
 /// Creates the database if there is none, and marks the key file as used.
 ///
 /// A new database belongs to a new node only if the key file is the original, has no mark and can be given one.
 /// Otherwise the key may have acknowledged removals that are in another database. The release 0.1.0 marked no key, so
 /// the same holds for every key of a manifest that it signed.
 fn prepare_database(key_path: &Path, database_path: &Path, trust: &Trust) -> Result<()> {
-    let contents = std::fs::read(key_path).with_context(|| format!("cannot read {key_path:?}"))?;
-    let contents = String::from_utf8_lossy(&contents);
-    let is_marked = contents.contains(USED_KEY_MARKER);
-    let unmarked_key = if is_marked || !key_path.is_file() {
-        None
-    } else {
-        let result = OpenOptions::new().append(true).open(key_path);
-        result.inspect_err(|cause| warn!(%cause, "cannot mark the key as used, so a new database counts as lost")).ok()
-    };
-    let has_version_1_manifest = trust.signed_manifest().is_some_and(|signed| signed.get_format_version() == 1);
-    let read_origin_line = || format_origin_line(&File::open(key_path)?);
-    let is_original = !is_marked && key_path.is_file() && read_origin_line().is_ok_and(|line| contents.contains(&line));
-    if is_original && unmarked_key.is_none() {
-        return Err(crate::failure::failure!(
-            InvalidInput,
-            "cannot mark {key_path:?} as used, so it could later start a roster without the removals; make it \
-             writable for one start, or replace it with a copy"
-        ));
-    }
-    if unmarked_key.is_some() && !is_original && !database_path.exists() {
+    let key = RosterKeyFile::open(key_path)?;
+    if key.may_be_copy() && !database_path.exists() {
         warn!("the key file may be a copy of one that has run a node, so the new database counts as lost");
     }
-    let provenance = if is_original && !has_version_1_manifest { Provenance::New } else { Provenance::Lost };
+    let has_version_1_manifest = trust.signed_manifest().is_some_and(|signed| signed.get_format_version() == 1);
+    let provenance =
+        if key.is_unused_original() && !has_version_1_manifest { Provenance::New } else { Provenance::Lost };
     DiskStorage::create_if_absent(database_path, provenance).map_err(describe_storage_error(database_path))?;
-    if let Some(file) = unmarked_key {
-        let result = append_line(&file, &format!("\n{USED_KEY_MARKER}"));
-        result.with_context(|| format!("cannot mark {key_path:?} as used"))?;
-    }
-    Ok(())
+    key.mark_as_used()
 }
 
 fn describe_storage_error(path: &Path) -> impl Fn(StorageError) -> ServerError {

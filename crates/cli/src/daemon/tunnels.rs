@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
-use blindrelay_carrier::listener::Certificate;
+use blindrelay_carrier::listener::{Certificate, CertificateError};
 use blindrelay_carrier::{Carrier, Limits, SessionTable};
 use blindrelay_net::get_now;
 use tracing::{info, warn};
@@ -14,7 +14,7 @@ use tracing::{info, warn};
 use super::descriptors::count_client_descriptors;
 use super::metrics::{Health, Sample};
 use crate::expiry::format_time;
-use crate::failure::failure;
+use crate::failure::{Failure, FailureKind, classify_read_error};
 
 const HTTPS_PORT: u16 = 443;
 
@@ -60,7 +60,13 @@ pub struct CertificateMonitor {
 
 impl CertificateMonitor {
     pub fn load(chain_path: &Path, key_path: &Path) -> Result<Self> {
-        let certificate = Certificate::load(chain_path, key_path).map_err(|cause| failure!(InvalidInput, "{cause}"))?;
+        let certificate = Certificate::load(chain_path, key_path).map_err(|error| {
+            let kind = match &error {
+                CertificateError::Read(_, cause) => classify_read_error(cause),
+                _ => FailureKind::InvalidInput,
+            };
+            Failure { kind, message: error.to_string() }
+        })?;
         Ok(Self::new(Arc::new(certificate)))
     }
 

@@ -149,3 +149,20 @@ fn first_manifest_lists_a_distributor_and_mistakes_are_named() {
     workspace.run_command("credential create monitor");
     workspace.assert_failure("distributor --credential monitor.key", 2, "this command needs distributor");
 }
+
+#[test]
+fn distributor_without_a_publisher_is_stalled_while_it_reaches_no_roster_or_no_relay() {
+    let mut cluster = start_cluster(1);
+    let wait_for_health = |cluster: &Cluster, expected: &str| {
+        let fetch_health = || cluster.distributors[0].fetch_path("/health").1;
+        wait_until(|| fetch_health().trim() == expected, fetch_health);
+    };
+    cluster.roster[0].kill_process();
+    cluster.relays.iter_mut().for_each(Node::kill_process);
+    wait_for_health(&cluster, "paused");
+    cluster.roster[0].start_process("");
+    wait_for_health(&cluster, "unreachable");
+    cluster.wait_for_status(|status| list_distributor_fields(status, "state") == ["stalled"]);
+    cluster.relays[1].start_process("");
+    wait_for_health(&cluster, "serving");
+}

@@ -354,3 +354,10 @@ fn commands_and_nodes_warn_before_an_expiry() {
         cluster.run_to_exit("subscriber list --channel news").1.get_stderr().contains("1 ticket expired or expiring")
     );
 }
+
+#[test]
+fn status_that_reaches_no_node_does_not_call_a_channel_offline() {
+    let (exit_code, process) = Cluster::create(1, 1).run_to_exit("status --channel news --timeout 1s --json");
+    let status: serde_json::Value = serde_json::from_str(&process.get_stdout_text()).unwrap();
+    assert_eq!((exit_code, status["channel"]["state"].as_str()), (3, Some("unknown")));
+}

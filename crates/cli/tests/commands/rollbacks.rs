@@ -195,3 +195,19 @@ fn roster_with_a_dead_node_serves_after_a_pause_of_another() {
         viewer.wait_for_frames();
     }
 }
+
+#[test]
+fn monitor_reports_a_channel_until_it_has_recovered_from_a_data_loss() {
+    let mut cluster = Cluster::start(1, 1);
+    cluster.run_command("credential create monitor");
+    ["ada", "ben"].iter().for_each(|name| issue_ticket(&cluster, "add", name));
+    remove_subscriber(&cluster, "ada");
+    lose_database(&mut cluster, None);
+    wait_until(|| cluster.roster[0].fetch_path("/health").0 == 200, String::new);
+    let (exit_code, status) = cluster.run_to_exit("status --credential monitor.key");
+    assert_eq!((exit_code, status.get_stderr().contains("removed tickets may play")), (3, true));
+
+    record_local_list(&cluster, "ben");
+    let (exit_code, status) = cluster.run_to_exit("status --credential monitor.key");
+    assert_eq!((exit_code, status.get_stderr().contains("was not checked for lost removals")), (0, true));
+}

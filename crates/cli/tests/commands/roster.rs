@@ -1,8 +1,11 @@
 //! Roster nodes that lose their databases, and channels with a long history.
 
 use std::net::Ipv4Addr;
+use std::os::unix::fs::MetadataExt;
 
-use crate::support::{Cluster, Node, Workspace};
+use rustix::fs::{XattrFlags, setxattr};
+
+use crate::support::{BINARY, Cluster, Node, Process, Workspace, is_tool_missing, wait_until};
 
 fn wait_for_roster_state(cluster: &Cluster, state: &str) {
     cluster.wait_for_status(|status| {
@@ -131,6 +134,76 @@ fn backup_of_a_directory_from_before_or_after_the_first_start_does_not_serve() {
     }
 }
 
+/// Overwrites the used key with `backup`, as `cp` does, and starts the node without its database.
+fn assert_restored_key_does_not_serve(cluster: &mut Cluster, backup: &str) {
+    let node = &mut cluster.roster[0];
+    node.kill_process();
+    for path in node.workspace.read_files().keys().filter(|path| path.to_str().unwrap().contains("roster.redb")) {
+        std::fs::remove_file(path).unwrap();
+    }
+    node.workspace.write_file("node.key", backup);
+    node.start_process("");
+    wait_until(|| !node.fetch_path("/health").1.contains("recovering"), String::new);
+    assert_eq!(node.fetch_path("/health").1, "data_loss\n");
+}
+
+#[test]
+fn unused_backup_that_overwrites_the_key_does_not_serve() {
+    // The release 0.4.0 left the original in place when it marked the key.
+    for is_marked in [false, true] {
+        let mut cluster = Cluster::create(1, 1);
+        let workspace = &cluster.roster[0].workspace;
+        let backup = workspace.read_file("node.key");
+        std::fs::hard_link(workspace.get_path("node.key"), workspace.get_path("linked.key")).unwrap();
+        if is_marked {
+            let marker = "# This key has run a roster node. Keep this line: it detects a lost database.";
+            workspace.write_file("node.key", format!("{backup}\n{marker}\n"));
+        }
+        cluster.roster[0].start_process("");
+        assert!(cluster.roster[0].workspace.read_file("linked.key").contains("This key has run"));
+        assert_restored_key_does_not_serve(&mut cluster, &backup);
+    }
+}
+
+#[test]
+fn unused_backup_that_overwrites_a_mounted_key_does_not_serve() {
+    let mut cluster = Cluster::create(1, 1);
+    let workspace = &cluster.roster[0].workspace;
+    let has_attributes = setxattr(workspace.get_path("manifest"), "user.test", b"1", XattrFlags::empty()).is_ok();
+    if is_tool_missing("strace") || !has_attributes {
+        return;
+    }
+    let backup = workspace.read_file("node.key");
+    // A rename onto a mount point fails in this way.
+    let arguments = "-D -o /dev/null -P node.key -P ./node.key -e inject=/^rename:error=EBUSY";
+    let inode = workspace.get_path("node.key").metadata().unwrap().ino();
+    let mut command = workspace.create_command("strace", arguments);
+    Process::spawn(command.arg("-P").arg(workspace.get_path("node.key")).args([BINARY, "roster"]))
+        .wait_for_stderr("the state changed");
+    assert_eq!(workspace.get_path("node.key").metadata().unwrap().ino(), inode);
+    assert_restored_key_does_not_serve(&mut cluster, &backup);
+}
+
+#[test]
+fn signed_roster_change_that_is_not_pushed_blocks_no_command() {
+    let mut cluster = Cluster::start(1, 3);
+    cluster.run_command("subscriber add ada@example.org --channel news --output ada.ticket");
+    cluster.roster[2] = Node::new("roster", Ipv4Addr::LOCALHOST.into());
+    cluster.write_hosts();
+    cluster.run_command("manifest sign hosts.txt --change-roster");
+    cluster.run_command("subscriber remove ada@example.org --channel news");
+    cluster.wait_for_status(|status| {
+        let nodes = &status["nodes"].as_array().unwrap()[1..3];
+        nodes.iter().all(|node| node["state"] == "serving" && node["manifest_version"] == 1)
+    });
+
+    cluster.copy_manifest(&cluster.roster[2]);
+    cluster.roster[2].start_process("");
+    cluster.run_command("manifest push");
+    cluster.wait_for_status(|status| status["healthy"] == true);
+    assert_eq!(cluster.list_states(), ["ada@example.org removed"]);
+}
+
 #[test]
 fn node_exits_when_its_directory_is_replaced() {
     let mut cluster = Cluster::start(1, 1);
@@ -174,15 +247,14 @@ fn new_publisher_refuses_a_ticket_that_was_removed_long_before_its_start() {
 
 #[test]
 fn original_key_that_cannot_be_marked_as_used_runs_no_node() {
-    if crate::support::is_tool_missing("strace") {
+    if is_tool_missing("strace") {
         return;
     }
     let cluster = Cluster::create(1, 1);
     // Root may write to any file, so the third opening of the key, which is that for the mark, is made to fail.
     let arguments = "-D -o /dev/null -P node.key -e trace=openat -e inject=openat:error=EROFS:when=3";
     let mut command = cluster.roster[0].workspace.create_command("strace", arguments);
-    let mut node =
-        crate::support::Process::spawn(command.args([crate::support::BINARY, "roster", "--accept-data-loss"]));
+    let mut node = Process::spawn(command.args([BINARY, "roster", "--accept-data-loss"]));
     node.assert_exit(2);
     node.wait_for_stderr("replace it with a copy");
 }

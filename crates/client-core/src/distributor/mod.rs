@@ -48,6 +48,8 @@ pub struct DistributorNode {
     /// By the steering byte of their own links.
     channels: BTreeMap<u8, Channel>,
     stored_manifest: ManifestId,
+    /// Applies while there is no channel.
+    idle_fault: Option<ChannelFault>,
     /// The admissions of the channels that were erased.
     past_admission_count: u64,
 }
@@ -67,6 +69,7 @@ impl DistributorNode {
             monitors: BTreeMap::new(),
             channels: BTreeMap::new(),
             stored_manifest: ManifestId::default(),
+            idle_fault: None,
             past_admission_count: 0,
         }
     }

@@ -5,9 +5,19 @@ use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::{Admission, Hello, Message, PROOF_CONTEXT, RelayStatus};
 use blindrelay_transport::LinkId;
 
-use super::{ChannelStatus, DistributorNode};
+use super::{ChannelFault, ChannelStatus, DistributorNode};
 
 impl DistributorNode {
+    /// Records which nodes the driver's own probes do not reach. A distributor without a channel has no link to them.
+    pub fn set_idle_fault(&mut self, fault: Option<ChannelFault>) {
+        self.idle_fault = fault;
+    }
+
+    /// Returns the worst fault of any channel, or that of [`set_idle_fault`](Self::set_idle_fault) without a channel.
+    pub fn get_fault(&self, now: Now) -> Option<ChannelFault> {
+        self.list_channels(now).iter().map(|status| status.fault).max().unwrap_or(self.idle_fault)
+    }
+
     /// Processes a `message` on a `link` that is not a publisher's. An error names the reason to close it.
     pub(super) fn handle_monitor_message(
         &mut self,
@@ -60,7 +70,7 @@ impl DistributorNode {
             worker_count: 1,
             viewer_count: channels.iter().map(count_sessions).sum(),
             stream_viewer_count: channels.iter().filter(|status| status.channel == channel).map(count_sessions).sum(),
-            is_stalled: channels.iter().any(|status| status.fault.is_some()),
+            is_stalled: self.get_fault(now).is_some(),
             ..RelayStatus::default()
         }
     }

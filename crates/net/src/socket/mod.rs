@@ -101,7 +101,9 @@ impl Socket {
 
     /// Binds a client's socket to an ephemeral port: dual-stack, or IPv4 if the system lacks IPv6.
     pub fn bind_ephemeral() -> io::Result<Self> {
-        Self::bind((Ipv6Addr::UNSPECIFIED, 0).into()).or_else(|_| Self::bind((Ipv4Addr::UNSPECIFIED, 0).into()))
+        Self::bind((Ipv6Addr::UNSPECIFIED, 0).into()).or_else(|error| {
+            if crate::is_transient_error(&error) { Err(error) } else { Self::bind((Ipv4Addr::UNSPECIFIED, 0).into()) }
+        })
     }
 
     /// Binds `socket_count` sockets to `address`. A datagram arrives at the socket whose index is its byte 1 modulo

@@ -1,0 +1,16 @@
+# `status` took a lack of evidence for a result
+
+Found by models that tested the operator's tools and the core.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| With a monitor's credential it was healthy after an accepted data loss, while a removed ticket played | It skipped every list that it could not open | It warns about each, and exits with 3 while the roster lacks that channel's `sync --record-local-list` |
+| It called a live channel `offline` if it reached no node | That was the last branch | `offline` needs a roster majority or every relay; otherwise it is `unknown` |
+| A distributor behind a closed firewall was `serving` until a publisher linked | Only a channel has links, and no channel had a fault | Without a channel, it sends manifest probes from its own socket every 2 s, to the roster and up to five relays |
+
+The probes belong to the process and not to `DistributorNode`, so the simulator's traffic is unchanged.
+
+**Limits.** A monitor cannot notice a disk snapshot, since only the list shows it. It also reports a channel that was created after the loss, until that has had the same `sync`.
+
+**Tests.** `monitor_reports_a_channel_until_it_has_recovered_from_a_data_loss`, `status_that_reaches_no_node_does_not_call_a_channel_offline` and
+`distributor_without_a_publisher_is_stalled_while_it_reaches_no_roster_or_no_relay`.
