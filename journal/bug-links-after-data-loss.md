@@ -6,7 +6,7 @@ Models that tested the administration of 0.4.0, and one that checked recorded hi
 | --- | --- | --- |
 | Lapsed links played until the site resent its events, and replaced ones for good | Only the roster knew that they were void, and the latest activation revoked nothing | Feeds revoke all links from before the gap serial. An activation also revokes the member's earlier tickets |
 | A renewal that was resent before `sync --record-local-list` was removed by it | `sync` repeated every lost removal that an issue had passed | It repeats one only if no later activation is recorded |
-| After a rollback, a member whose link had been replaced got 409, which voided that link | A publisher restored the revocation without its cause, and the request recorded it as a lapse | The replaced serial is in the channel too, so the publisher restores both. A refused request writes nothing |
+| After a rollback, a member whose link had been replaced got 409, which voided that link | A publisher restored the revocation without its cause, and the request recorded it as a lapse | The serial above which the service has issued is in the channel too, so the publisher restores both. A refused request writes nothing |
 | Instances exited with 2 while the loss was accepted | Their health check wrote the gap serial back, which their role may not | Any client that may not write repeats the read |
 
 Refusing events until the lists are recorded was rejected: the site would have to wait for every administrator, and a lapse could not be applied meanwhile.

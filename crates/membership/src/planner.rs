@@ -5,7 +5,7 @@
 //! A removal covers every announced issue, and an issue exceeds every announced removal. So a write may land at any later time.
 
 use blindrelay_client::admin::MemberField::{
-    self, Activation, AppliedLapse, GapSerial, IssuedSerial, Lapse, ReplacedSerial, Replacement, RevocableSerial,
+    self, Activation, AppliedLapse, GapSerial, IssuedSerial, Lapse, ReadmittedSerial, Replacement, RevocableSerial,
 };
 use blindrelay_client::admin::{Register, RemovalRecord, SubscriberState};
 use blindrelay_proto::Serial;
@@ -148,7 +148,7 @@ impl Planner {
             if register.revoked_serial.0 < serial {
                 return Plan::for_revocation(serial);
             }
-            announcements.extend([Replacement.create_entry(time), ReplacedSerial.create_entry(serial)]);
+            announcements.push(Replacement.create_entry(time));
         }
         // A data loss may have dropped a lapse or replacement before the latest activation, so the earlier serials are revoked.
         let (activation_time, gap_serial) = (record.get_value(Activation), record.get_value(GapSerial));
@@ -160,11 +160,13 @@ impl Planner {
         // A removal infers the serial of a first issue and of an unchanged register.
         let is_implied = serial == register.get_next_serial().0 && !register.state.requires_readmission();
         announcements.extend((!is_implied).then(|| IssuedSerial.create_entry(serial)));
+        let mut writes = vec![create_subscriber_entry(revoked_serial, SubscriberState::Active)];
+        writes.extend((!is_implied && revoked_serial > 0).then(|| ReadmittedSerial.create_entry(revoked_serial)));
         Plan {
             // After an early activation, a removal needs its record to win, so that must have room on a full roster.
             needs_record: !is_implied || activation_time > self.clock_time,
             announcements,
-            writes: vec![create_subscriber_entry(revoked_serial, SubscriberState::Active)],
+            writes,
             decision: Some(Decision::Active(Serial(serial))),
         }
     }

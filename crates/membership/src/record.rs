@@ -1,7 +1,7 @@
 //! What the roster records about one member, and the status that follows from it.
 
 use blindrelay_client::admin::MemberField::{
-    self, Activation, GapSerial, InvertedStartTime, IssuedSerial, Lapse, LegacyEarlyActivation, ReplacedSerial,
+    self, Activation, GapSerial, InvertedStartTime, IssuedSerial, Lapse, LegacyEarlyActivation, ReadmittedSerial,
     RevocableSerial,
 };
 use blindrelay_client::admin::{Register, RemovalRecord, SubscriberState, get_removal_time};
@@ -115,9 +115,9 @@ impl Record {
                 return (!record.is_undone_by(register) || is_own_readmission)
                     .then_some(Removal { time: bound.0, bound });
             }
-            // A publisher has restored a replacement after a rollback.
+            // A publisher has restored a revocation that a replacement or renewal had followed.
             _ if register.state == SubscriberState::Unknown
-                && (1..=self.get_value(ReplacedSerial)).contains(&register.revoked_serial.0)
+                && (1..=self.get_value(ReadmittedSerial)).contains(&register.revoked_serial.0)
                 && record.get_bound() <= register.revoked_serial =>
             {
                 return None;

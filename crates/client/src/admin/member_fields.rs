@@ -39,8 +39,8 @@ pub enum MemberField {
     Subscriber = 12,
     /// The roster's gap serial.
     GapSerial = 13,
-    /// The highest serial that a replacement has revoked. It is in the channel, so a publisher restores it with that revocation.
-    ReplacedSerial = 14,
+    /// The highest revoked serial above which the service has issued. It is in the channel, so a publisher restores it with that revocation.
+    ReadmittedSerial = 14,
 }
 
 impl MemberField {
@@ -60,13 +60,13 @@ impl MemberField {
         Self::RemovalRecord,
         Self::Subscriber,
         Self::GapSerial,
-        Self::ReplacedSerial,
+        Self::ReadmittedSerial,
     ];
 
     /// Returns the ID of the channel or table that has this field for the members of `channel`.
     pub fn get_table(self, channel: StreamId) -> StreamId {
         match self {
-            Self::Subscriber | Self::ReplacedSerial => channel,
+            Self::Subscriber | Self::ReadmittedSerial => channel,
             Self::GapSerial => METADATA_CHANNEL,
             Self::RemovalRecord | Self::RevocableSerial | Self::IssuedSerial => Table::RemovalBounds.get_id(channel),
             _ => Table::MemberEvents.get_id(channel),
@@ -80,7 +80,7 @@ impl MemberField {
             Self::Subscriber | Self::RemovalRecord => id,
             Self::GapSerial => GAP_SUBSCRIBER,
             // No ticket has the serial 0.
-            Self::ReplacedSerial => id.get_suspension_key(Serial(0)),
+            Self::ReadmittedSerial => id.get_suspension_key(Serial(0)),
             Self::InvertedStartTime => hash_key(&[]),
             _ => hash_key(&id.0),
         }

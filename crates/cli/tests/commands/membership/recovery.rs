@@ -14,6 +14,8 @@ fn no_earlier_link_plays_after_a_data_loss() {
     service.set_status("ada", "active", 100);
     let link = service.get_link("ada").unwrap();
     service.replace_link("ben", 100).unwrap();
+    service.set_status("cy", "lapsed", 100);
+    service.set_status("cy", "active", 200);
     cluster.write_file("ada.link", &link);
     let mut publisher = cluster.start_publisher("");
     let mut viewer = cluster.spawn_process("watch ada.link --manifest manifest");
@@ -25,7 +27,8 @@ fn no_earlier_link_plays_after_a_data_loss() {
     let _publisher = cluster.start_publisher("");
     assert!(!is_link_admitted_now(&cluster, &link));
     assert!(is_link_admitted_now(&cluster, &cluster.read_file("eve")), "an administrator's ticket is void");
-    for name in ["ada", "ben"] {
+    // The publisher has restored the revocations of the replacement and the lapse.
+    for name in ["ada", "ben", "cy"] {
         assert_eq!(service.set_status(name, "active", 200), "active");
         assert!(is_link_admitted_now(&cluster, &service.get_link(name).unwrap()), "{name}");
     }
