@@ -522,6 +522,8 @@ pub enum Request {
     Observe { channel: StreamId, nonce: u64, feed: FeedRequest },
     /// The publisher of `incarnation` has ended, so it is not running, and test data may replace it. It has no reply.
     End { incarnation: IncarnationRank },
+    /// A key distributor's [`Restore`](Self::Restore) for `channel`.
+    RestoreObserved { channel: StreamId, nonce: u64, receipts: Vec<Receipt> },
 }
 
 /// A message from a node.

@@ -392,7 +392,7 @@ impl RosterNode {
                 let Occupancy { is_vacant, has_media, .. } =
                     self.presence.get_observed_occupancy(now.instant, &channel);
                 let reply = self.create_probe_reply(now.instant, channel, nonce, Some(&feed), is_datagram);
-                reply.map(|reply| Reply::Probe(ProbeReply { is_vacant, has_media, ..reply }))
+                reply.map(|reply| self.sign_probe_reply(channel, ProbeReply { is_vacant, has_media, ..reply }))
             }
             _ if is_datagram => return Err(DropReason::UnauthorizedRequest),
             (Request::End { incarnation }, Some(Role::Publisher(channel))) => {
@@ -400,7 +400,8 @@ impl RosterNode {
                 self.replica.record_end(channel, incarnation);
                 return Ok(());
             }
-            (Request::Restore { nonce, receipts }, Some(Role::Publisher(channel))) => {
+            (Request::Restore { nonce, receipts }, Some(Role::Publisher(channel)))
+            | (Request::RestoreObserved { channel, nonce, receipts }, Some(Role::Distributor)) => {
                 self.restore_receipts(channel, &receipts)?;
                 self.replica
                     .get_serving_boot()

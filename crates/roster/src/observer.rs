@@ -9,8 +9,9 @@ use blindrelay_proto::{Entropy, Instant, Manifest, Now, Signed, Signer, StreamId
 use blindrelay_transport::{Endpoint, Event};
 
 use crate::links::{Change, LinkEvent, NodeLinks};
-use crate::message::{FeedRequest, Reply, Request};
+use crate::message::{Cursor, FeedRequest, ProbeReply, Receipt, Reply, Request};
 use crate::protocol::quorum::get_majority;
+use crate::protocol::receipts::ReceiptLog;
 use crate::protocol::view::ViewTracker;
 use crate::watcher::{DATAGRAM_LOOKUP_COUNT, PROBE_INTERVAL, WatcherEvent};
 
@@ -36,6 +37,7 @@ pub struct RosterObserver {
     channel: StreamId,
     links: NodeLinks,
     view: ViewTracker,
+    receipts: ReceiptLog,
     manifests: VecDeque<Signed<Manifest>>,
     /// The newest report of each slot.
     presence_reports: BTreeMap<usize, PresenceReport>,
@@ -49,10 +51,13 @@ impl RosterObserver {
         let links = NodeLinks::for_client(trust, signer, true);
         let mut view = ViewTracker::new(links.get_node_count(), entropy.generate_u64());
         view.enable_claims(claim_key);
+        let mut receipts = ReceiptLog::default();
+        receipts.set_nodes(links.list_signing_keys());
         Self {
             channel,
             links,
             view,
+            receipts,
             manifests: VecDeque::new(),
             presence_reports: BTreeMap::new(),
             last_probe: Instant::ZERO,
@@ -97,6 +102,7 @@ impl RosterObserver {
     pub fn set_trust(&mut self, now: Now, endpoint: &mut Endpoint, trust: &Trust) {
         if self.links.merge_trust(now.instant, endpoint, trust) >= Change::Address {
             self.view.reset_sources(self.links.get_node_count());
+            self.receipts.set_nodes(self.links.list_signing_keys());
             self.presence_reports.clear();
         }
     }
@@ -107,20 +113,47 @@ impl RosterObserver {
         match self.links.handle_event(now.instant, endpoint, slot, event) {
             Some(LinkEvent::Reply { reply: Reply::Serving, .. }) => {
                 self.view.handle_connection(slot);
+                self.receipts.handle_connection(slot);
                 self.next_probe = now.instant;
             }
             Some(LinkEvent::Reply { reply: Reply::Probe(reply), is_datagram, .. }) => {
-                let previous_time = self.presence_reports.get(&slot).map(|report| report.probe_time);
-                if let Some(probe_time) =
-                    self.view.get_send_time(reply.nonce).filter(|time| Some(*time) >= previous_time)
-                {
-                    let report = PresenceReport { probe_time, is_silent: reply.is_vacant, has_ended: !reply.has_media };
-                    self.presence_reports.insert(slot, report);
+                self.handle_probe_reply(slot, reply, is_datagram);
+            }
+            Some(LinkEvent::Reply {
+                reply: Reply::SignedProbe { reply, log_length, signature }, is_datagram, ..
+            }) => {
+                if let Some(page) = &reply.page {
+                    let receipt = Receipt { revocations: page.revocations.clone(), signature };
+                    self.receipts.insert_receipt(slot, Cursor { boot: page.feed.boot, index: log_length }, receipt);
                 }
-                self.view.handle_reply(slot, self.links.has_manifests(reply.manifest), reply, !is_datagram);
+                self.handle_probe_reply(slot, *reply, is_datagram);
+            }
+            Some(LinkEvent::Reply { reply: Reply::Instances { nonce, instances }, .. }) => {
+                self.receipts.handle_instances(slot, nonce, &instances);
+                self.send_receipts(endpoint, slot);
             }
             Some(LinkEvent::Manifests(manifests)) => self.manifests.extend(manifests),
             _ => {}
+        }
+    }
+
+    fn handle_probe_reply(&mut self, slot: usize, reply: ProbeReply, is_datagram: bool) {
+        let previous_time = self.presence_reports.get(&slot).map(|report| report.probe_time);
+        if let Some(probe_time) = self.view.get_send_time(reply.nonce).filter(|time| Some(*time) >= previous_time) {
+            let report = PresenceReport { probe_time, is_silent: reply.is_vacant, has_ended: !reply.has_media };
+            self.presence_reports.insert(slot, report);
+        }
+        self.view.handle_reply(slot, self.links.has_manifests(reply.manifest), reply, !is_datagram);
+    }
+
+    /// The owner enforces a revocation for as long as it runs, so a node that has lost one gets it back.
+    fn send_receipts(&mut self, endpoint: &mut Endpoint, slot: usize) {
+        if let Some(Request::Restore { nonce, receipts }) = self.receipts.poll_request(slot) {
+            self.links.send_request(
+                endpoint,
+                slot,
+                &Request::RestoreObserved { channel: self.channel, nonce, receipts },
+            );
         }
     }
 
@@ -137,6 +170,7 @@ impl RosterObserver {
             for slot in 0..self.links.get_node_count() {
                 let feed = self.view.create_request(slot, DATAGRAM_LOOKUP_COUNT);
                 self.links.send_datagram(endpoint, slot, &self.create_probe(feed));
+                self.send_receipts(endpoint, slot);
             }
         }
         while let Some((slot, feed)) = self.view.poll_fetch() {

@@ -470,3 +470,19 @@ fn run_random_history(seed: u64) {
 fn recoveries_void_exactly_the_removed_tickets_of_a_random_history() {
     [0, 6, 49].into_iter().for_each(run_random_history);
 }
+
+#[test]
+fn running_distributor_restores_a_removal_that_no_list_has() {
+    let mut cluster = Cluster::start(1, 1);
+    cluster.add_distributor();
+    issue_ticket(&cluster, "add", "ada");
+    let mut publisher = cluster.start_publisher("");
+    let mut viewer = cluster.spawn_process("watch ada");
+    viewer.wait_for_frames();
+    crate::support::wait_until(|| cluster.distributors[0].get_metric("admissions") == 1, || viewer.get_stderr());
+    remove_subscriber(&cluster.copy_files(), "ada");
+    viewer.assert_exit(4);
+    publisher.terminate();
+    lose_database(&mut cluster, None);
+    crate::support::wait_until(|| format_states(&cluster) == "ada unknown", || format_states(&cluster));
+}

@@ -1,0 +1,13 @@
+# A distributor enforced a removal that the roster had lost
+
+A model that tested the operator's commands found it.
+
+**How it showed.** A removal was lost with the databases and with its list. After the recovery, `subscriber list` said `active`, but a key distributor that had kept running refused the ticket.
+
+**Cause.** A distributor keeps its revocations while it serves the channel, and only publishers returned theirs to the roster.
+
+**Fix.** Nodes sign a distributor's pages too, and it returns the receipts as a publisher does. Forgetting them at a loss was rejected: the removal was confirmed, and the distributor may be its last witness.
+
+**Cost.** A signature for each page with revocations, and the receipts in the distributor's memory. A distributor of 0.4.0 ignores a signed page, so distributors are upgraded before roster nodes.
+
+**Test.** `running_distributor_restores_a_removal_that_no_list_has`.
