@@ -486,3 +486,16 @@ fn running_distributor_restores_a_removal_that_no_list_has() {
     lose_database(&mut cluster, None);
     crate::support::wait_until(|| format_states(&cluster) == "ada unknown", || format_states(&cluster));
 }
+
+#[test]
+fn list_without_subscribers_is_recorded_with_an_empty_export() {
+    let mut cluster = Cluster::start(1, 1);
+    issue_ticket(&cluster, "add", "ada");
+    cluster.write_file("empty.csv", "email\n");
+    let command = "subscriber sync empty.csv --channel news -o new.csv --record-local-list --yes";
+    cluster.assert_failure(command, 2, "contains no email address");
+    remove_subscriber(&cluster, "ada");
+    lose_database(&mut cluster, None);
+    cluster.run_command(command);
+    assert_eq!(format_states(&cluster), "ada removed");
+}

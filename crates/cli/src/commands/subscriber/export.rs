@@ -32,11 +32,17 @@ pub struct RowOptions {
 }
 
 impl RowOptions {
-    /// Reads an export of current members. An empty one, as a failed export leaves, is an error.
-    pub fn load_members(&self, context: &Context, path: &Path, ignores_status: bool) -> Result<Spreadsheet> {
+    /// Reads an export of current members. An empty one is an error unless `allows_empty`.
+    pub fn load_members(
+        &self,
+        context: &Context,
+        path: &Path,
+        ignores_status: bool,
+        allows_empty: bool,
+    ) -> Result<Spreadsheet> {
         let spreadsheet = self.load_spreadsheet(context, path, !ignores_status)?;
-        if spreadsheet.members.is_empty() {
-            return Err(failure!(InvalidInput, "{path:?}: the file contains no email address"));
+        if !allows_empty {
+            require_members(path, &spreadsheet)?;
         }
         warn_unused_exclusions(context, path, &spreadsheet);
         Ok(spreadsheet)
@@ -89,6 +95,14 @@ impl RowOptions {
         }
         Ok(spreadsheet)
     }
+}
+
+/// Fails for an empty file, as a failed export leaves.
+pub fn require_members(path: &Path, spreadsheet: &Spreadsheet) -> Result<()> {
+    if spreadsheet.members.is_empty() {
+        return Err(failure!(InvalidInput, "{path:?}: the file contains no email address"));
+    }
+    Ok(())
 }
 
 fn warn_unused_exclusions(context: &Context, path: &Path, spreadsheet: &Spreadsheet) {

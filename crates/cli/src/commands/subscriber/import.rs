@@ -35,7 +35,7 @@ pub struct ImportOptions {
 }
 
 pub async fn import_subscribers(context: &Context, options: ImportOptions) -> Result<()> {
-    let spreadsheet = options.rows.load_members(context, &options.file, options.ignore_status)?;
+    let spreadsheet = options.rows.load_members(context, &options.file, options.ignore_status, false)?;
     let issuer = Issuer::open(context, &options.ticket)?;
     let channel = issuer.open_channel(context)?;
     let explain_error = |error| convert_error(error, channel.list());

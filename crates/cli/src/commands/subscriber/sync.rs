@@ -9,7 +9,7 @@ use clap::Args;
 use serde_json::{Value, json};
 
 use super::TicketOptions;
-use super::export::{RowOptions, TicketTable, list_subscribers};
+use super::export::{RowOptions, TicketTable, list_subscribers, require_members};
 use super::issue::Issuer;
 use super::messages::convert_error;
 use crate::context::Context;
@@ -51,7 +51,8 @@ pub struct SyncOptions {
 }
 
 pub async fn synchronize_subscribers(context: &Context, options: SyncOptions) -> Result<()> {
-    let spreadsheet = options.rows.load_members(context, &options.file, options.ignore_status)?;
+    let spreadsheet =
+        options.rows.load_members(context, &options.file, options.ignore_status, options.record_local_list)?;
     let issuer = Issuer::open(context, &options.ticket)?;
     let channel = issuer.open_channel(context)?;
     let explain_error = |error| convert_error(error, channel.list());
@@ -64,6 +65,10 @@ pub async fn synchronize_subscribers(context: &Context, options: SyncOptions) ->
     };
     let plan = plan_sync(&channel, &list_subscribers(&spreadsheet), policy).await.map_err(explain_error)?;
     let changes = plan.changes();
+    // A channel without subscribers still has removals to restore.
+    if changes.active_absent_count > 0 {
+        require_members(&options.file, &spreadsheet)?;
+    }
 
     let mut value = create_json(changes, policy);
     value["filtered_count"] = spreadsheet.filtered_count.into();
