@@ -13,4 +13,4 @@ A model that tested 0.4.0 at its limits found these, and one that tested its adm
 
 To read those expiries, the service lists the channel's issuers. A node now answers a listing of fewer than 2,048 entries from its index, instead of scanning its log.
 
-**Tests.** `membership::removals`, and `quotas` of the roster.
+**Tests.** `membership::removals`, `requests_for_links_leave_room_for_a_lapse`, and `quotas` of the roster.

@@ -17,5 +17,5 @@ The other way round, a lapse that was delayed beyond its lease voided a newer li
 **Fix.** [Explicit records](removal-records.md) replace the inference and the lease. A removal without a time counts as one just before the service's first start.
 The service compares times with the roster's.
 
-**Tests.** The model's `release_0_4_fails_in_races_that_the_records_pass`, `membership::interleavings` and `membership::removals`.
+**Tests.** The model's `release_0_4_fails_in_races_that_the_records_pass`, `event_time_is_compared_with_the_rosters_clock`, `membership::interleavings` and `membership::removals`.
 `membership::upgrade` opens a roster of 0.4.0 with members of 14 histories.

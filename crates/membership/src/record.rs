@@ -117,7 +117,8 @@ impl Record {
             }
             // A publisher has restored a revocation that a replacement or renewal had followed.
             _ if register.state == SubscriberState::Unknown
-                && (1..=self.get_value(ReadmittedSerial)).contains(&register.revoked_serial.0)
+                && self.get_register(ReadmittedSerial) != Register::default()
+                && self.get_value(ReadmittedSerial) == register.revoked_serial.0
                 && record.get_bound() <= register.revoked_serial =>
             {
                 return None;

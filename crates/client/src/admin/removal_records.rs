@@ -18,20 +18,18 @@ pub fn get_removal_time(serial: Serial) -> Option<u32> {
     (serial >= MIN_DATED_SERIAL).then_some(serial.0)
 }
 
-/// Returns whether a list must repeat its removal up to `serial` after a data loss: `record` and `issued_serial` show that
-/// the membership service has acted without knowing that removal, and `activation_time` does not outrank it.
-pub fn is_removal_overridden(
-    serial: Serial,
-    record: RemovalRecord,
-    issued_serial: Serial,
-    activation_time: u32,
-) -> bool {
-    let has_acted = match record {
+/// Returns whether a list must repeat its removal up to `serial` after a data loss: the membership service has since acted
+/// without knowing that removal, and no activation outranks it. `get_register` returns the member's fields.
+pub fn is_removal_overridden(serial: Serial, get_register: impl Fn(MemberField) -> Register) -> bool {
+    use MemberField::{Activation, GapSerial, IssuedSerial, RevocableSerial};
+    let get_serial = |field| get_register(field).revoked_serial;
+    let is_unknown = match RemovalRecord::from_register(get_register(MemberField::RemovalRecord)) {
         RemovalRecord::Legacy(_) => false,
-        RemovalRecord::Written(bound) => bound < issued_serial,
+        RemovalRecord::Written(bound) => bound < get_serial(IssuedSerial),
         RemovalRecord::Outranked(bound) => bound < serial,
     };
-    has_acted && get_removal_time(serial).is_none_or(|time| activation_time <= time)
+    let has_acted = get_serial(IssuedSerial).max(get_serial(RevocableSerial)) >= get_serial(GapSerial);
+    has_acted && is_unknown && get_removal_time(serial).is_none_or(|time| get_serial(Activation).0 <= time)
 }
 
 /// The latest removal of a subscriber by an administrator. Its **bound** is both its Unix time and the lowest serial that it revokes.

@@ -1,6 +1,6 @@
 //! The processes of the model. Each call takes one snapshot, and returns the writes that follow from it.
 
-use blindrelay_client::admin::MemberField::{self, Activation, GapSerial, IssuedSerial};
+use blindrelay_client::admin::MemberField::{self, GapSerial, IssuedSerial};
 use blindrelay_client::admin::{Register, RemovalRecord, SubscriberState, is_removal_overridden};
 use blindrelay_proto::Serial;
 
@@ -93,14 +93,8 @@ impl Process {
                 Step { writes: vec![create_subscriber_entry(listed, state)], decision: None }
             }
             Self::RestorationCheck(listed) => {
-                let (stored, activation_time) = (record.get_removal_record(), record.get_value(Activation));
                 let is_overridden = listed.state == SubscriberState::Removed
-                    && is_removal_overridden(
-                        listed.revoked_serial,
-                        stored,
-                        Serial(record.get_value(IssuedSerial)),
-                        activation_time,
-                    );
+                    && is_removal_overridden(listed.revoked_serial, |field| record.get_register(field));
                 *self = Self::Removal(RemovalStage::WriteRecord(Serial(clock_time)));
                 Step { writes: Vec::new(), decision: (!is_overridden).then_some(Decision::Unknown) }
             }

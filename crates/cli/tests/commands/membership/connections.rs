@@ -1,4 +1,4 @@
-//! What other connections, a limit of open files and the token file do to a request with a valid token.
+//! What other connections, a limit of open files, the token file and a wrong clock do to a request with a valid token.
 
 use std::io::{Read, Write};
 use std::net::{Ipv4Addr, TcpStream};
@@ -12,8 +12,13 @@ use crate::support::{Port, Process, TIMEOUT, Workspace, fetch_path, is_tool_miss
 const DESCRIPTOR_LIMIT: usize = 160;
 
 fn start_limited_service(workspace: &Workspace) -> Instance {
+    start_wrapped_service(workspace, "prlimit", &format!("--nofile={DESCRIPTOR_LIMIT}"))
+}
+
+/// Starts the service as the command of `program` with `arguments`.
+fn start_wrapped_service(workspace: &Workspace, program: &str, arguments: &str) -> Instance {
     let (port, metrics_port) = (Port::reserve(), Port::reserve());
-    let mut command = workspace.create_command("prlimit", &format!("--nofile={DESCRIPTOR_LIMIT}"));
+    let mut command = workspace.create_command(program, arguments);
     command.args([env!("CARGO_BIN_EXE_blindrelay"), "membership", "serve", "--link", PLAYER_URL]);
     command.arg(format!("--listen=127.0.0.1:{}", port.number));
     let process = Process::spawn(command.arg(format!("--metrics=127.0.0.1:{}", metrics_port.number)));
@@ -100,5 +105,48 @@ fn unusable_token_file_asks_for_a_repeat() {
         wait_until(|| get_health().1.contains("no_tokens"), || get_health().1);
         cluster.write_file("membership.tokens", TOKEN);
         wait_until(|| post_lapse().0 == 200 && get_health().0 == 200, || service.process.get_stderr());
+    }
+}
+
+#[test]
+fn requests_for_links_leave_room_for_a_lapse() {
+    const REQUEST_COUNT: usize = 2100;
+    let mut cluster = start_cluster(1);
+    let service = Instance::start(&cluster, "");
+    blindrelay_net::process::raise_descriptor_limit().unwrap();
+    // Without a roster, each request is in progress until its timeout.
+    cluster.roster[0].kill_process();
+    let body = json!({ "email": "ada@example.org" }).to_string();
+    let request =
+        format!("POST /v1/members/link HTTP/1.0\r\n{}Content-Length: {}\r\n\r\n{body}", get_headers(), body.len());
+    let mut streams = Vec::new();
+    let overload_service = || {
+        streams = Vec::from_iter((0..REQUEST_COUNT).map(|_| connect_client(&service)));
+        streams.iter().for_each(|mut stream| stream.write_all(request.as_bytes()).unwrap());
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        service.get_link("ada") == Err("overloaded".into())
+    };
+    wait_until(overload_service, || "the service was never overloaded".to_owned());
+    let lapse = json!({ "email": "ada@example.org", "status": "lapsed", "event_time": 100 });
+    assert_eq!(service.post_json("status", lapse).1["code"], "unconfirmed");
+}
+
+#[test]
+fn event_time_is_compared_with_the_rosters_clock() {
+    if is_tool_missing("faketime") {
+        return;
+    }
+    let cluster = start_cluster(1);
+    // The program `faketime` would leave its child running, so only its library is used.
+    let mut locator = Process::spawn(&mut cluster.create_command("faketime", "-m -f +0 printenv LD_PRELOAD"));
+    locator.assert_exit(0);
+    for offset_s in [-900, 900] {
+        let library = locator.get_stdout_text();
+        let variables = format!("LD_PRELOAD={} FAKETIME={offset_s:+} FAKETIME_DONT_FAKE_MONOTONIC=1", library.trim());
+        let (service, time) = (start_wrapped_service(&cluster, "env", &variables), blindrelay_net::get_now().wall.0);
+        for (event_time, expected_status) in [(time, 200), (time + 1200, 400)] {
+            let lapse = json!({ "email": "ada@example.org", "status": "lapsed", "event_time": event_time });
+            assert_eq!(service.post_json("status", lapse).0, expected_status, "offset_s {offset_s}");
+        }
     }
 }

@@ -63,3 +63,18 @@ fn recovery_has_one_result_whether_events_or_lists_come_first() {
         cluster.run_command("status");
     }
 }
+
+#[test]
+fn stale_list_repeats_no_lapse_that_the_surviving_roster_has_undone() {
+    let mut cluster = start_cluster(1);
+    let service = Instance::start(&cluster, "");
+    issue_ticket(&cluster, "add", "ben");
+    service.set_status("ada", "lapsed", 100);
+    cluster.run_command(&prepare_sync(&cluster, "ben", "--yes"));
+    service.set_status("ada", "active", 200);
+    cluster.roster[0].kill_process();
+    cluster.roster[0].workspace.run_command("roster --accept-data-loss");
+    cluster.roster[0].start_process("");
+    record_local_list(&cluster, "ada ben");
+    assert_eq!(service.set_status("ada", "active", 200), "active");
+}

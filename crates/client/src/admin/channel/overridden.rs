@@ -1,11 +1,12 @@
 //! Lost removals that a subscriber's register no longer shows as lost, because the membership service has raised it since.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use blindrelay_proto::{Serial, SubscriberId};
 
 use super::migration::UPGRADE_GAP_SERIAL;
-use crate::admin::{Admin, AdminError, MemberField, RemovalRecord, SubscriberState, is_removal_overridden};
+use crate::admin::MemberField::{Activation, GapSerial, IssuedSerial, RemovalRecord, RevocableSerial};
+use crate::admin::{Admin, AdminError, Register, SubscriberState, is_removal_overridden};
 use crate::store::SubscriberList;
 
 /// Returns those of `ids` whose removal `list` has from before the loss with `gap_serial`, and that the service has
@@ -23,16 +24,16 @@ pub(super) async fn find_overridden_ids(
             && listed.revoked_serial < gap_serial
     };
     let ids: Vec<_> = ids.filter(|id| !id.is_suspension_key() && precedes_loss(id)).collect();
-    let read_field = |field: MemberField| {
-        admin.read_registers(field.get_table(list.get_channel()), ids.iter().map(|id| field.get_key(*id)).collect())
-    };
-    // The service writes the activation before the record.
-    let records = read_field(MemberField::RemovalRecord).await?;
-    let (issued, activations) =
-        tokio::try_join!(read_field(MemberField::IssuedSerial), read_field(MemberField::Activation))?;
+    // The service writes the activation first, so it is read last.
+    let mut columns = BTreeMap::new();
+    for field in [IssuedSerial, RevocableSerial, RemovalRecord, Activation] {
+        let keys = ids.iter().map(|id| field.get_key(*id)).collect();
+        columns.insert(field, admin.read_registers(field.get_table(list.get_channel()), keys).await?);
+    }
     let is_overridden = |&(index, id): &(usize, &SubscriberId)| {
-        let (serial, record) = (list.get_register(id).revoked_serial, RemovalRecord::from_register(records[index]));
-        is_removal_overridden(serial, record, issued[index].revoked_serial, activations[index].revoked_serial.0)
+        let get_register =
+            |field| if field == GapSerial { Register::removed(gap_serial) } else { columns[&field][index] };
+        is_removal_overridden(list.get_register(id).revoked_serial, get_register)
     };
     Ok(ids.iter().enumerate().filter(is_overridden).map(|(_, id)| *id).collect())
 }
