@@ -243,6 +243,13 @@ pub struct IncarnationRank {
     key_prefix: [u8; 4],
 }
 
+impl IncarnationRank {
+    /// Returns whether `other` has the same signing key, and so is an attempt of the same publisher.
+    pub fn has_same_key(&self, other: &Self) -> bool {
+        self.key_prefix == other.key_prefix
+    }
+}
+
 impl From<Incarnation> for IncarnationRank {
     fn from(incarnation: Incarnation) -> Self {
         Self { number: incarnation.number, key_prefix: truncate(&incarnation.signing_key.0) }

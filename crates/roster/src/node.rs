@@ -9,8 +9,8 @@ use blindrelay_proto::codec::{decode, encode};
 use blindrelay_proto::manifest_fetch::{ManifestFetcher, ManifestResponder};
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{
-    Counters, Delegated, Entropy, Identity, Instant, ManifestId, Node, Now, Outbox, Role, StreamId, Trust, TrustError,
-    UnixTime, VerifyingKey,
+    Counters, Delegated, Entropy, Identity, Incarnation, Instant, ManifestId, Node, Now, Outbox, Role, StreamId, Trust,
+    TrustError, UnixTime, VerifyingKey,
 };
 use blindrelay_transport::{Endpoint, EndpointConfig, Event, LinkId};
 
@@ -535,6 +535,18 @@ impl RosterNode {
         Ok(())
     }
 
+    /// Returns a reservation of the next number, if `update` reserves one that the node knows with another key. Shares,
+    /// bundles and key cursors name an incarnation only by its number, so majorities must acknowledge each for one key.
+    fn renumber_reservation(&self, channel: StreamId, update: &Update) -> Option<Update> {
+        let Update::Incarnation(own) = *update else { return None };
+        let stored = [channel, get_completion_channel(channel)].map(|channel| self.replica.get_incarnation(&channel));
+        // A sync can replace the stored reservation by `own` before its write arrives.
+        let mut known = stored.into_iter().chain([self.presence.get_reservation(&channel)]).flatten();
+        known
+            .any(|other| other.number == own.number && other != own)
+            .then(|| Update::Incarnation(Incarnation { number: own.number.saturating_add(1), ..own }))
+    }
+
     /// Merges `batch` or sends a refusal. If it `needs_acknowledgement`, one is sent once it is durable.
     fn handle_write(
         &mut self,
@@ -556,6 +568,9 @@ impl RosterNode {
         // does not register and is not superseded: its next probe shows the higher incarnation, which it exceeds.
         let is_outbid =
             matches!(update, Update::Incarnation(own) if Some(*own) < self.replica.get_incarnation(channel));
+        // The same holds for a number that another key has reserved, and the node reserves the next one for the author.
+        let renumbered = self.renumber_reservation(*channel, update).filter(|_| !is_outbid);
+        let update = renumbered.as_ref().unwrap_or(update);
         let result = match self.trust().verify(batch, now.wall) {
             Ok(_) if matches!(update, Update::Incarnation(own) | Update::Completion(own) | Update::TestDataCompletion(own) if own.number > max_number) => {
                 Err(Refusal::Untrusted(TrustError::Unauthorized))
@@ -566,7 +581,7 @@ impl RosterNode {
             {
                 Err(Refusal::Full)
             }
-            Ok(_) if !needs_acknowledgement => {
+            Ok(_) if !needs_acknowledgement || renumbered.is_some() => {
                 self.replica.merge_update(*channel, update).ok_or(DropReason::Recovering)?
             }
             Ok(_) if is_outbid => return Ok(()),

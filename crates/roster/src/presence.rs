@@ -40,6 +40,8 @@ struct ChannelPresence {
     silence: Duration,
     /// The arrival of the latest probe of any ready publisher.
     ready_time: Option<Instant>,
+    /// The highest incarnation that its author has written to this node.
+    reservation: Option<Incarnation>,
     /// Standbys wait until this time for the author of the highest incarnation to complete its registration.
     reservation_expiry: Instant,
     /// The acknowledged writes whose authors may still complete them, each with the time of its latest write or probe.
@@ -84,11 +86,16 @@ impl Presence {
     /// Records the write of `incarnation`, the highest of `channel`, which a standby must not outbid at once.
     pub fn reserve_channel(&mut self, now: Instant, channel: StreamId, incarnation: Incarnation) {
         let presence = self.channels.entry(channel).or_default();
-        presence.reservation_expiry = now + VACANCY_TIMEOUT;
+        (presence.reservation, presence.reservation_expiry) = (Some(incarnation), now + VACANCY_TIMEOUT);
         presence.pending_writes.retain(|_, time| now < *time + VACANCY_TIMEOUT);
         if presence.pending_writes.len() < MAX_PENDING_WRITE_COUNT {
             presence.pending_writes.insert(incarnation.into(), now);
         }
+    }
+
+    /// Returns the incarnation of the latest [`reserve_channel`](Self::reserve_channel).
+    pub fn get_reservation(&self, channel: &StreamId) -> Option<Incarnation> {
+        self.channels.get(channel)?.reservation
     }
 
     /// Records that the registration of `incarnation` is complete.
@@ -154,10 +161,9 @@ impl Presence {
         }
         let may_reconnect = !presence.has_reconnected && now < self.reconnect_deadline;
         let is_silent = request.is_ready && !may_reconnect && presence.silence >= VACANCY_TIMEOUT;
-        let is_contested = presence
-            .pending_writes
-            .iter()
-            .any(|(other, time)| Some(*other) != rank && now < *time + PENDING_WRITE_TIMEOUT);
+        let is_contested = presence.pending_writes.iter().any(|(other, time)| {
+            rank.is_none_or(|own| !own.has_same_key(other)) && now < *time + PENDING_WRITE_TIMEOUT
+        });
         let is_vacant =
             is_unused || (is_silent && !is_contested && (has_reservation || now >= presence.reservation_expiry));
         let may_be_running = now < presence.running_expiry || !is_silent;

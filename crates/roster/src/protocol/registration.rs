@@ -100,6 +100,8 @@ pub struct Registration {
     /// The incarnation of the latest attempt that was withdrawn, if a majority had stored it.
     withdrawn: Option<Incarnation>,
     write_count: u64,
+    /// The incarnation number of the latest write.
+    written_number: u64,
     /// The attempts that have met a higher incarnation.
     conflict_count: u64,
 }
@@ -131,6 +133,7 @@ impl Registration {
             attempt: None,
             withdrawn: None,
             write_count: 0,
+            written_number: 0,
             conflict_count: 0,
         }
     }
@@ -282,6 +285,12 @@ impl Registration {
         if self.state != RegistrationState::Pending {
             return;
         }
+        // If another key has an attempt's number, a node reserves the next one for this publisher.
+        if let Some(renumbered) =
+            self.highest.filter(|it| it.signing_key == self.signing_key && it.number > self.written_number)
+        {
+            self.start_write(now.instant, renumbered, Update::Incarnation);
+        }
         if self.attempt.take_if(|attempt| Some(attempt.incarnation) < self.highest).is_some() {
             self.conflict_count += 1;
         }
@@ -336,6 +345,7 @@ impl Registration {
         let write = QuorumWrite::new(self.node_count);
         self.attempt = Some(Attempt { incarnation, batch, write, eligible_time: now, start_time: now });
         self.write_count += 1;
+        self.written_number = incarnation.number;
     }
 
     pub fn handle_acknowledgement(&mut self, now: Now, slot: usize, tag: WriteTag, result: Result<BootId, Refusal>) {

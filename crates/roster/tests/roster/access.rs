@@ -3,7 +3,7 @@
 use blindrelay_proto::codec::{decode, encode};
 use blindrelay_proto::id::{hash_parts, truncate};
 use blindrelay_proto::{
-    Identity, Incarnation, Node, Outbox, Role, Serial, Signer, StreamId, Ticket, TrustError, UnixTime,
+    Identity, Incarnation, Node, Outbox, Role, Serial, Signer, StreamId, Ticket, TrustError, UnixTime, VerifyingKey,
 };
 use blindrelay_roster::message::{
     Batch, HELLO_CONTEXT, Hello, MembershipHash, Principal, RECEIPT_CONTEXT, Receipt, Reply, Request, SyncRequest,
@@ -263,20 +263,40 @@ fn node_merges_only_its_own_unchanged_receipt_from_a_publisher_of_that_channel()
     }
 }
 
+/// Writes a reservation of `incarnation`, lets the node store it, and returns the number of replies.
+fn count_reservation_replies(client: &mut RawClient, signer: &Signer, incarnation: Incarnation) -> usize {
+    let update = Update::Incarnation(incarnation);
+    let batch = Box::new(signer.sign(Batch { membership: client.membership, channel: CHANNEL, update }));
+    let replies =
+        client.send_request(&Request::Write { tag: WriteTag { operation: incarnation.number, nonce: 0 }, batch });
+    let (now, machine) = (client.cluster.now, &mut client.cluster.machines[0]);
+    let node = machine.node.as_mut().unwrap().node_mut();
+    while machine.disk.start_write(now, node) {
+        machine.disk.finish_write(now, node);
+    }
+    replies.len() + client.collect_replies().len()
+}
+
 #[test]
 fn lower_write_before_the_first_registration_is_not_acknowledged() {
     let mut client = RawClient::connect();
     let signer = client.authenticate(Role::Publisher(CHANNEL));
-    let reply_counts = [2, 1, 2, 3].map(|number| {
-        let update = Update::Incarnation(Incarnation { number, signing_key: signer.identity.public().signing });
-        let batch = Box::new(signer.sign(Batch { membership: client.membership, channel: CHANNEL, update }));
-        let replies = client.send_request(&Request::Write { tag: WriteTag { operation: number, nonce: 0 }, batch });
-        let (now, machine) = (client.cluster.now, &mut client.cluster.machines[0]);
-        let node = machine.node.as_mut().unwrap().node_mut();
-        while machine.disk.start_write(now, node) {
-            machine.disk.finish_write(now, node);
-        }
-        replies.len() + client.collect_replies().len()
-    });
+    let signing_key = signer.identity.public().signing;
+    let reply_counts =
+        [2, 1, 2, 3].map(|number| count_reservation_replies(&mut client, &signer, Incarnation { number, signing_key }));
     assert_eq!(reply_counts, [1, 0, 1, 1]);
+}
+
+#[test]
+fn number_is_acknowledged_for_only_one_key() {
+    let mut client = RawClient::connect();
+    let signer = client.authenticate(Role::Publisher(CHANNEL));
+    let reply_counts = [(2, 5), (2, 4), (2, 6), (2, 6), (3, 5), (3, 6)].map(|(number, key_byte)| {
+        count_reservation_replies(
+            &mut client,
+            &signer,
+            Incarnation { number, signing_key: VerifyingKey([key_byte; 32]) },
+        )
+    });
+    assert_eq!(reply_counts, [1, 0, 0, 0, 0, 1]);
 }

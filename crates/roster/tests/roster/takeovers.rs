@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindrelay_net::{Direction, Impairment};
+use blindrelay_net::{Direction, Impairment, LinkProfile};
 use blindrelay_proto::Incarnation;
 use blindrelay_roster::WatcherEvent;
 
@@ -166,4 +166,28 @@ fn completed_takeover_supersedes_after_a_restart_of_all_nodes() {
     set_outbound(&mut cluster, 0, Impairment::Clean);
     cluster.run_for(3_000);
     assert_eq!(cluster.publishers[0].node().last_event, Some(WatcherEvent::Superseded));
+}
+
+/// Shares, bundles and key cursors name an incarnation only by its number.
+#[test]
+fn concurrent_publishers_register_different_numbers() {
+    let mut overlap_count = 0;
+    for (node_count, offset_ms) in [1, 3].into_iter().flat_map(|count| (0..700).step_by(5).map(move |ms| (count, ms))) {
+        let mut cluster = Cluster::new(node_count, Impairment::Clean, offset_ms);
+        cluster.start_all_nodes();
+        cluster.wait_until_serving();
+        let distant = cluster.add_publisher();
+        let link = LinkProfile { rtt_ms: 150.0, jitter_ms: 20.0, ..LinkProfile::default() };
+        Direction::BOTH.into_iter().for_each(|direction| cluster.publishers[distant].set_default(direction, link));
+        cluster.run_for(offset_ms);
+        let near = cluster.add_publisher();
+        cluster.run_for(3_000);
+        let [first, second] = [distant, near].map(|index| cluster.publishers[index].node());
+        assert!(first.last_event.is_none() != second.last_event.is_none(), "offset {offset_ms} ms");
+        if let Some((first, second)) = first.incarnation.zip(second.incarnation) {
+            assert_ne!(first.number, second.number, "offset {offset_ms} ms");
+            overlap_count += 1;
+        }
+    }
+    assert!(overlap_count > 100, "both publishers registered in only {overlap_count} runs");
 }
