@@ -77,7 +77,7 @@ pub struct RosterWatcher {
     resume_time: Instant,
     /// When the watcher last ran with a pending registration.
     pending_time: Instant,
-    has_relay: bool,
+    can_send: bool,
     /// Whether the latest probes asked for a feed.
     has_requested_feeds: bool,
     is_closed: bool,
@@ -112,7 +112,7 @@ impl RosterWatcher {
             next_probe: Instant::ZERO,
             resume_time: Instant::ZERO,
             pending_time: Instant::ZERO,
-            has_relay: true,
+            can_send: true,
             has_requested_feeds: false,
             is_closed: false,
         }
@@ -152,9 +152,9 @@ impl RosterWatcher {
         self.registration.is_yielding()
     }
 
-    /// States whether a relay takes the stream. Without one, a registered publisher lets a standby take over.
-    pub fn set_has_relay(&mut self, has_relay: bool) {
-        self.has_relay = has_relay;
+    /// States whether a relay takes the stream and its keys. Otherwise a registered publisher lets a standby take over.
+    pub fn set_can_send(&mut self, can_send: bool) {
+        self.can_send = can_send;
     }
 
     /// Reports a relay's verified announcement of `incarnation`. A pending registration will exceed it. A lower
@@ -293,7 +293,7 @@ impl RosterWatcher {
     fn create_probe(&self, now: Instant, feed: Option<FeedRequest>) -> Request {
         let is_registered = self.registration.has_taken_over();
         let is_ready = if is_registered {
-            self.has_relay && now < self.view.view_time().unwrap_or_default().max(self.pending_time) + VIEW_LEASE
+            self.can_send && now < self.view.view_time().unwrap_or_default().max(self.pending_time) + VIEW_LEASE
         } else {
             self.registration.is_ready(now)
         };

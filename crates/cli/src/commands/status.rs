@@ -80,7 +80,7 @@ impl ChannelState {
         match self {
             Self::Live => "live",
             Self::Idle => "idle (the publisher gets no frames from its encoder)",
-            Self::Paused => "paused (no majority of the roster answers the publisher)",
+            Self::Paused => "paused (no majority of the roster answers the publisher, or its link is too slow)",
             Self::NoRelay => "without a relay (the publisher runs, but no relay gets its stream)",
             Self::Offline => "offline",
             Self::Unknown => "in an unknown state (the nodes that can tell do not answer)",
@@ -329,7 +329,11 @@ fn get_channel_state(
         // The publisher's relay may be one that only this command does not reach.
         ChannelState::Unknown
     } else if has_current_view == Some(true) {
-        if has_heartbeats { ChannelState::Idle } else { ChannelState::NoRelay }
+        match publisher.is_some_and(|publisher| publisher.is_ready) {
+            _ if !has_heartbeats => ChannelState::NoRelay,
+            true => ChannelState::Idle,
+            false => ChannelState::Paused,
+        }
     } else if publisher.is_some() && !has_relay && has_majority {
         ChannelState::NoRelay
     } else if has_heartbeats || publisher.is_some() {
@@ -452,5 +456,15 @@ fn relay_that_does_not_answer_is_not_blamed_on_a_ready_publisher() {
         for relays in [&[][..], &[RelayStatus::default()]] {
             assert_eq!(get_channel_state(relays, false, &[publisher], true), expected);
         }
+    }
+}
+
+#[test]
+fn publisher_without_keys_is_paused_and_not_idle() {
+    let age = Some(Duration::ZERO);
+    let relays = [RelayStatus { has_publisher: true, bundle_age_ms: Some(0), ..RelayStatus::default() }];
+    for (is_ready, expected) in [(true, ChannelState::Idle), (false, ChannelState::Paused)] {
+        let publisher = PublisherStatus { silence: Duration::ZERO, view_age: age, input_idle: None, is_ready };
+        assert_eq!(get_channel_state(&relays, true, &[publisher], true), expected);
     }
 }

@@ -210,7 +210,7 @@ fn describe_state(state: PublisherState) -> State {
         PublisherState::Live => State::established("live", "subscribers can watch"),
         PublisherState::Paused => State::new(
             "paused",
-            "the roster does not answer or cannot write, so removals cannot be checked; sending resumes when it does",
+            "the roster does not answer or cannot write, or the link is too slow, so removals cannot be enforced; sending resumes when they can",
         ),
         PublisherState::Unreachable => {
             State::new("unreachable", "no relay takes the stream, so nobody can watch; trying all relays")

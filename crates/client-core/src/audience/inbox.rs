@@ -14,6 +14,8 @@ use super::text::normalize_message;
 /// All queues together are asked for `PULL_COUNT` questions at this interval.
 const PULL_INTERVAL: Duration = Duration::from_millis(500);
 const PULL_COUNT: usize = 5;
+/// While questions are closed, the queues are asked for their lengths at this interval.
+const COUNT_INTERVAL: Duration = Duration::from_secs(2);
 /// A queue with an unread question is not pulled, so only very many queues, or a hostile one, reach this limit.
 const MAX_UNREAD_COUNT: usize = 100;
 /// A queue that has not answered for this long counts as empty.
@@ -41,6 +43,7 @@ pub struct Inbox {
     /// The arrival and the `remaining_count` of each queue's newest batch.
     queues: BTreeMap<QueueId, (Instant, u32)>,
     next_pull: Instant,
+    next_count: Instant,
     /// The queues take turns, starting after this one.
     last_queue: QueueId,
 }
@@ -87,15 +90,17 @@ impl Inbox {
     }
 
     /// Returns how many questions to pull from each queue, if that is due. A queue without an entry is asked for none,
-    /// and so only for its length.
-    pub fn poll_pull(&mut self, now: Instant) -> Option<BTreeMap<QueueId, u8>> {
-        if now < self.next_pull {
+    /// and so only for its length. Unless `is_open`, that holds for all.
+    pub fn poll_pull(&mut self, now: Instant, is_open: bool) -> Option<BTreeMap<QueueId, u8>> {
+        if now < if is_open { self.next_pull } else { self.next_count } {
             return None;
         }
+        self.next_count = now + COUNT_INTERVAL;
         self.next_pull = (self.next_pull + PULL_INTERVAL).max(now + PULL_INTERVAL / 2);
         self.queues.retain(|_, (arrival, _)| now < *arrival + ANSWER_TIMEOUT);
         let mut counts = BTreeMap::new();
-        for _ in 0..PULL_COUNT.min(MAX_UNREAD_COUNT.saturating_sub(self.unread.len())) {
+        let max_count = if is_open { PULL_COUNT } else { 0 };
+        for _ in 0..max_count.min(MAX_UNREAD_COUNT.saturating_sub(self.unread.len())) {
             let has_more = |id: &QueueId| self.queues[id].1 > counts.get(id).copied().map_or(0, u32::from);
             let is_read = |id: &QueueId| self.unread.iter().all(|unread| unread.queue != *id);
             let candidates = self.queues.keys().copied().filter(has_more).filter(is_read);

@@ -9,7 +9,7 @@ use blindrelay_proto::distribution::ClaimKey;
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::timeouts::VIEW_LEASE;
 use blindrelay_proto::{
-    Counters, Delegated, DistributorId, Entropy, Instant, Node, Now, Outbox, StreamHeader, StreamId, Trust,
+    Counters, Delegated, DistributorId, Entropy, ExchangeKey, Instant, Node, Now, Outbox, StreamHeader, StreamId, Trust,
 };
 use blindrelay_roster::{RosterObserver, WatcherEvent};
 use blindrelay_session::message::{Admission, Message};
@@ -131,8 +131,17 @@ impl Channel {
         self.start_incarnation(now).handle_offer(now, offer, required_view);
     }
 
-    pub fn handle_question_request(&mut self, now: Now, request: QuestionRequest) -> Option<QuestionBatch> {
-        let batch = self.broadcast.as_mut()?.sender.distributor.handle_question_request(now, request);
+    pub fn has_queued_question(&self) -> bool {
+        self.broadcast.as_ref().is_some_and(|broadcast| broadcast.sender.distributor.has_queued_question())
+    }
+
+    pub fn handle_question_request(
+        &mut self,
+        now: Now,
+        reader: ExchangeKey,
+        request: QuestionRequest,
+    ) -> Option<QuestionBatch> {
+        let batch = self.broadcast.as_mut()?.sender.distributor.handle_question_request(now, reader, request);
         self.send_output(now);
         batch
     }

@@ -19,7 +19,7 @@ use blindrelay_transport::{Endpoint, EndpointConfig, Event, Flow, LinkId, RateLi
 use self::channel::Channel;
 pub use self::config::{ChannelFault, ChannelStatus, DistributorConfig};
 
-/// A channel's sessions are erased once no publisher has had a link for this long.
+/// A channel's sessions are erased once no publisher has had a link for this long, and no question is queued.
 const CHANNEL_TIMEOUT: Duration = Duration::from_secs(600);
 /// The links of publishers and standbys, and of peers that have not authenticated yet.
 const MAX_LINK_COUNT: usize = 4096;
@@ -157,7 +157,9 @@ impl DistributorNode {
         match message {
             SenderMessage::Offer(offer) => channel.handle_offer(now, offer),
             SenderMessage::Questions(request) => {
-                if let Some(message) = channel.handle_question_request(now, request).map(DistributorMessage::Questions)
+                let reader = sender.accepted.credential.get_unverified().identity.exchange;
+                if let Some(message) =
+                    channel.handle_question_request(now, reader, request).map(DistributorMessage::Questions)
                 {
                     let sealed = sender.accepted.session.seal_distributor_message(now.instant, &message);
                     self.listener.send_message(link, Flow::Control, sealed);
@@ -224,7 +226,9 @@ impl DistributorNode {
         for sender in self.senders.values() {
             self.channels.entry(sender.steering).and_modify(|channel| channel.last_linked_at = now.instant);
         }
-        let expired = self.channels.extract_if(.., |_, it| now.instant >= it.last_linked_at + CHANNEL_TIMEOUT);
+        let expired = self
+            .channels
+            .extract_if(.., |_, it| now.instant >= it.last_linked_at + CHANNEL_TIMEOUT && !it.has_queued_question());
         for (_, channel) in Vec::from_iter(expired) {
             tracing::info!(channel = %channel.id, "erased the sessions of a channel without a publisher");
             self.retire_channel(&channel);

@@ -1,7 +1,7 @@
 //! A publisher's info, captions, questions and audience summary.
 
 use blindrelay_e2ee::{QuestionBatch, QuestionRequest};
-use blindrelay_proto::{DistributorId, Instant, Now, SubscriberId};
+use blindrelay_proto::{DistributorId, ExchangeKey, Instant, Now, SubscriberId};
 use blindrelay_session::MessageEndpoint;
 use blindrelay_session::audience_summary::{SUMMARY_INTERVAL, SummaryTable};
 use blindrelay_session::message::Message;
@@ -80,7 +80,13 @@ impl PublisherNode {
         self.events.extend((unread_count..inbox.get_unread_count()).map(|_| PublisherEvent::QuestionArrived));
     }
 
+    /// Returns the key to which viewers seal their questions.
+    fn get_question_key(&self) -> ExchangeKey {
+        self.signer.credential.get_unverified().identity.exchange
+    }
+
     fn send_receipts(&mut self, now: Now) {
+        let reader = self.get_question_key();
         let Some(broadcast) = &mut self.broadcast else { return };
         while let Some((distributor, receipts)) = self.audience.inbox.poll_receipts() {
             let request = QuestionRequest::Receipts(receipts);
@@ -88,7 +94,7 @@ impl PublisherNode {
                 Some(id) => {
                     self.distributors.send_question_request(now.instant, &mut self.connection.endpoint, id, request)
                 }
-                None => drop(broadcast.sender.distributor.handle_question_request(now, request)),
+                None => drop(broadcast.sender.distributor.handle_question_request(now, reader, request)),
             }
         }
     }
@@ -106,9 +112,7 @@ impl PublisherNode {
             self.send_text(now);
             self.request_summary(now.instant);
             self.send_receipts(now);
-            if self.info().accepts_questions {
-                self.pull_questions(now);
-            }
+            self.pull_questions(now);
         }
     }
 
@@ -140,14 +144,15 @@ impl PublisherNode {
     }
 
     fn pull_questions(&mut self, now: Now) {
-        let Some(counts) = self.audience.inbox.poll_pull(now.instant) else { return };
+        let (is_open, reader) = (self.info().accepts_questions, self.get_question_key());
+        let Some(counts) = self.audience.inbox.poll_pull(now.instant, is_open) else { return };
         let create_request = |queue| QuestionRequest::Pull { max_count: counts.get(&queue).copied().unwrap_or(0) };
         for id in self.distributors.list_distributors() {
             let request = create_request(Some(id));
             self.distributors.send_question_request(now.instant, &mut self.connection.endpoint, id, request);
         }
         let embedded = self.broadcast.as_mut().map(|broadcast| &mut broadcast.sender.distributor);
-        if let Some(batch) = embedded.and_then(|it| it.handle_question_request(now, create_request(None))) {
+        if let Some(batch) = embedded.and_then(|it| it.handle_question_request(now, reader, create_request(None))) {
             self.handle_questions(now, None, batch);
         }
     }

@@ -45,10 +45,10 @@ impl Peer {
 pub struct DistributorLinks(Vec<Peer>);
 
 impl DistributorLinks {
-    /// Keeps links to exactly the distributors that `trust` lists and does not revoke.
-    pub fn set_trust(&mut self, endpoint: &mut Endpoint, trust: &Trust) {
+    /// Keeps links to exactly the distributors that `trust` lists and does not revoke. Returns whether it dropped one.
+    pub fn set_trust(&mut self, endpoint: &mut Endpoint, trust: &Trust) -> bool {
         let is_unlisted = |peer: &mut Peer| trust.list_distributors().all(|entry| *entry != peer.entry);
-        self.0.extract_if(.., is_unlisted).for_each(|mut peer| peer.close(endpoint));
+        let dropped_count = self.0.extract_if(.., is_unlisted).map(|mut peer| peer.close(endpoint)).count();
         for entry in trust.list_distributors() {
             let (id, entry) = (DistributorId::for_key(&entry.signing_key), entry.clone());
             if self.0.iter().all(|peer| peer.id != id) {
@@ -61,6 +61,7 @@ impl DistributorLinks {
                 });
             }
         }
+        dropped_count > 0
     }
 
     pub fn list_distributors(&self) -> Vec<DistributorId> {

@@ -47,7 +47,7 @@ pub enum PublisherState {
     Starting,
     /// It seals frames.
     Live,
-    /// It has no fresh view of the roster, so it refuses frames.
+    /// It has no fresh view of the roster, or no key that has reached a relay in time, so it refuses frames.
     Paused,
     /// No relay has taken the stream for 2 s, so its frames reach nobody.
     Unreachable,

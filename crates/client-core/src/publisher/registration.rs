@@ -5,6 +5,7 @@ use blindrelay_proto::{Delegated, Identity, Instant, Now, StreamHeader};
 use blindrelay_roster::{Refusal as RosterRefusal, RosterWatcher, Takeover, WatcherEvent};
 
 use super::broadcast::Broadcast;
+use super::key_shortage::KeyShortage;
 use super::{PublisherEnd, PublisherNode, STATE_TIMEOUT};
 
 impl PublisherNode {
@@ -79,7 +80,13 @@ impl PublisherNode {
             self.watcher.suspend_registration();
         }
         let has_relay = now.instant < last_served_at + STATE_TIMEOUT;
-        self.watcher.set_has_relay(has_relay);
+        let sender = self.broadcast.as_ref().map(|broadcast| &broadcast.sender);
+        match sender.filter(|sender| has_relay && sender.is_view_fresh(now)) {
+            Some(sender) => self.key_shortage.record_sample(now.instant, sender.is_paused(now)),
+            // The cause may affect a standby too, and the publisher needs time to recover once that ends.
+            None => self.key_shortage = KeyShortage::default(),
+        }
+        self.watcher.set_can_send(has_relay && !self.key_shortage.is_lasting());
         let is_useless = self.is_registering && !has_relay;
         if is_useless && self.takeover != Takeover::Immediate && !self.has_ended() {
             // The roster stops hearing the incarnation, so a standby that has a relay takes over.

@@ -261,11 +261,13 @@ impl KeySources {
     }
 
     /// Records an authentic `bundle` of the followed `header`, and opens the next source if the open ones have failed.
+    /// `lacks_key` states that an earlier frame waits for its key.
     pub fn record_media_bundle(
         &mut self,
         now: Instant,
         header: &StreamHeader,
         bundle: &Bundle<'_>,
+        lacks_key: bool,
         context: &mut Context,
     ) {
         let Some(distribution) = header.get_distribution() else { return };
@@ -284,7 +286,10 @@ impl KeySources {
         }
         let Some((last, better)) = self.sources.split_last() else { return };
         let is_stalled = last.is_stalled && last.get_cursor().is_none() && now >= self.next_hint_time;
+        // A source behind a long queue delivers regularly, but after the frames.
+        let is_lagging = lacks_key && self.are_open_sources_late() && self.health.contains(&Health::OnTime);
         let has_failed = (self.is_searching && !is_delay_shared && (last.is_skipped || is_stalled))
+            || is_lagging
             || (0..self.sources.len()).all(|rank| self.get_health(rank) == Health::Silent);
         let timeout = match (is_delay_shared, self.is_searching) {
             (true, _) => LATE_SOURCE_TIMEOUT,

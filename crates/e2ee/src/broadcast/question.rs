@@ -104,8 +104,8 @@ pub enum QuestionRequest {
         /// The most questions in it.
         max_count: u8,
     },
-    /// Removes these questions, and tells their askers the state. [`QuestionState::Sending`] states that a question
-    /// was not sealed for this publisher.
+    /// Removes these questions, and tells their askers the state. [`QuestionState::Sending`] states instead that a question
+    /// was not sealed for this publisher, so it stays queued for another credential.
     Receipts(Vec<(QuestionId, QuestionState)>),
 }
 

@@ -320,7 +320,10 @@ impl BroadcastReceiver {
 
     /// Passes new keys between the sources and the subscriptions, and adopts an incarnation that has become readable.
     fn apply_keys(&mut self, now: Instant) {
-        for subscription in self.adopted.iter_mut().chain(&mut self.announced) {
+        // A roster that has lost its data can repeat a number. The shares with that label are then the successor's.
+        let announced_number = self.announced.as_ref().map(|announced| announced.header.incarnation.number);
+        let adopted = self.adopted.iter_mut().filter(|it| Some(it.header.incarnation.number) != announced_number);
+        for subscription in adopted.chain(&mut self.announced) {
             subscription.take_shares(now, &mut self.sources, &mut self.context);
         }
         if let Some(admitted) = self.announced.take_if(|announced| announced.get_next_generation().is_some()) {
@@ -468,7 +471,8 @@ impl BroadcastReceiver {
             if subscription.header.incarnation.number == bundle.incarnation && !has_expired {
                 if self.context.verify_bundle(&subscription.header, &bundle, bytes) {
                     if followed == Some(subscription.header.incarnation) {
-                        self.sources.record_media_bundle(now.instant, &subscription.header, &bundle, &mut self.context);
+                        let (header, lacks_key) = (&subscription.header, subscription.lacks_key(&bundle) == Some(true));
+                        self.sources.record_media_bundle(now.instant, header, &bundle, lacks_key, &mut self.context);
                     }
                     return subscription
                         .accept_bundle(now.instant, &bundle, bytes, &mut self.context)

@@ -35,6 +35,8 @@ const MAX_PARTIAL_VIEW_AGE: Duration = Duration::from_millis(1250);
 struct PendingGeneration {
     epoch: Epoch,
     valid_until: Instant,
+    /// When its share was drawn, if other processes decide who gets it. No later view time extends it.
+    drawn_at: Option<Instant>,
     /// Whether a relay has an update with the generation. It seals no frame before that, because no viewer could open it.
     is_stored: bool,
     /// `None` until relays have the updates of all distributors.
@@ -55,6 +57,8 @@ pub struct KeySchedule {
     view_time: Option<Instant>,
     /// New views extend this generation and later ones.
     first_unfrozen_generation: u64,
+    /// The `drawn_at` of the active generation.
+    active_drawn_at: Option<Instant>,
     pending: VecDeque<PendingGeneration>,
     /// Epochs that sealed frames, with the time of their last frame.
     retired: VecDeque<(Epoch, Instant)>,
@@ -73,6 +77,7 @@ impl KeySchedule {
             sealer,
             view_time: None,
             first_unfrozen_generation: 0,
+            active_drawn_at: None,
             pending: VecDeque::new(),
             retired: VecDeque::new(),
             last_frame_at: Instant::ZERO,
@@ -96,16 +101,22 @@ impl KeySchedule {
         now >= self.sealer.valid_until && !self.pending.iter().any(|pending| pending.is_usable(now, self.view_time))
     }
 
-    /// Extends the generations that are not frozen. The caller first freezes those that have expired.
+    /// Records the view time from which new generations are valid.
     pub fn handle_view_time(&mut self, view_time: Instant) {
         self.view_time = self.view_time.max(Some(view_time));
-        let valid_until = self.compute_valid_until();
+    }
+
+    /// Extends the generations that are not frozen. The caller first freezes those that have expired, and those that a
+    /// viewer or distributor holds which was removed before `view_time`.
+    pub fn extend_generations(&mut self, view_time: Instant) {
+        let compute_expiry =
+            |drawn_at: Option<Instant>| drawn_at.map_or(view_time, |time| time.min(view_time)) + VALIDITY;
         if self.sealer.get_epoch().is_some_and(|epoch| epoch.generation() >= self.first_unfrozen_generation) {
-            self.sealer.valid_until = valid_until;
+            self.sealer.valid_until = self.sealer.valid_until.max(compute_expiry(self.active_drawn_at));
         }
         for generation in &mut self.pending {
             if generation.epoch.generation() >= self.first_unfrozen_generation {
-                generation.valid_until = valid_until;
+                generation.valid_until = generation.valid_until.max(compute_expiry(generation.drawn_at));
             }
         }
     }
@@ -120,21 +131,21 @@ impl KeySchedule {
     }
 
     /// Adds a generation that no revoked subscriber can unwrap.
-    pub fn push_generation(&mut self, epoch: Epoch, update_length: usize) {
+    pub fn push_generation(&mut self, epoch: Epoch, update_length: usize, drawn_at: Option<Instant>) {
         self.pending.push_back(PendingGeneration {
             epoch,
             valid_until: self.compute_valid_until(),
+            drawn_at,
             is_stored: false,
             activate_at: None,
             lead: ACTIVATION_LEAD + Duration::from_micros(update_length as u64 / LEAD_BYTES_PER_MICROSECOND),
         });
     }
 
-    /// Adds a generation that no later view extends, because other processes decide who gets it.
-    pub fn push_frozen_generation(&mut self, now: Instant, epoch: Epoch) {
+    /// Adds the generation of a share that was drawn at `now`. External distributors release it under later views.
+    pub fn push_shared_generation(&mut self, now: Instant, epoch: Epoch) {
         while self.pending.pop_front_if(|generation| now >= generation.valid_until).is_some() {}
-        self.freeze(epoch.generation() + 1);
-        self.push_generation(epoch, 0);
+        self.push_generation(epoch, 0, Some(now));
     }
 
     /// Lets `generation` and its predecessors replace one that has expired. The oldest goes first, so the viewers of a
@@ -173,6 +184,7 @@ impl KeySchedule {
 
     fn activate_pending(&mut self, index: Option<usize>) {
         if let Some(generation) = index.and_then(|index| self.pending.drain(..=index).next_back()) {
+            self.active_drawn_at = generation.drawn_at;
             let retired_epoch = self.sealer.activate(generation.epoch, generation.valid_until);
             self.retired.extend(retired_epoch.map(|epoch| (epoch, self.last_frame_at)));
         }

@@ -106,20 +106,20 @@ impl BroadcastSender {
 
     /// Fixes the expiry of every existing generation, and schedules a new one.
     pub fn freeze_generations(&mut self) {
-        if self.shares.is_none() {
-            self.schedule.freeze(self.distributor.generation() + 1);
-            self.is_frozen = true;
-        }
+        self.schedule.freeze(self.shares.as_ref().map_or(self.distributor.generation(), ShareSource::generation) + 1);
+        self.is_frozen = true;
     }
 
     /// Records that every removal confirmed before `view_time` was passed to `handle_revocations`.
     pub fn handle_view_time(&mut self, now: Now, view_time: Instant) {
         // An expired generation stays expired: this process may be a restored snapshot whose original went on sealing.
-        if self.distributor.take_eviction() || !self.schedule.is_view_fresh(now.instant) {
+        if self.distributor.take_eviction() || !self.distributor.is_view_fresh(now.instant) {
             self.freeze_generations();
         }
-        self.distributor.handle_view_time(view_time.min(now.instant));
-        self.schedule.handle_view_time(view_time.min(now.instant));
+        let view_time = view_time.min(now.instant);
+        self.distributor.handle_view_time(view_time);
+        self.schedule.handle_view_time(view_time);
+        self.schedule.extend_generations(view_time);
         if self.shares.is_none() && self.distributor.generation() == 0 {
             self.advance(now);
             // Nobody needs the first update: every viewer gets that generation with its grant.
@@ -179,7 +179,7 @@ impl BroadcastSender {
         self.schedule.sealer.auditor.log_epoch(&epoch);
         // Evicted viewers can unwrap the secret of an incomplete commit, so the rotation stays due.
         if is_rotation && publication.is_complete {
-            self.schedule.push_generation(epoch, publication.length);
+            self.schedule.push_generation(epoch, publication.length, None);
             self.last_rotation_at = Some(now);
             self.is_frozen = false;
         }
@@ -215,6 +215,11 @@ impl BroadcastSender {
     /// Returns whether no generation is valid at `now`.
     pub fn is_paused(&self, now: Now) -> bool {
         self.schedule.is_paused(now.instant)
+    }
+
+    /// Returns whether the roster view permits a new generation at `now`.
+    pub fn is_view_fresh(&self, now: Now) -> bool {
+        self.schedule.is_view_fresh(now.instant)
     }
 
     /// Returns whether the bundle must be finished before the next frame.

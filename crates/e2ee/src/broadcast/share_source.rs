@@ -67,6 +67,11 @@ impl ShareSource {
         }
     }
 
+    /// Returns the generation of the newest share.
+    pub fn generation(&self) -> u64 {
+        self.generation
+    }
+
     /// Returns when the next share is due, if the view of `schedule` is still fresh then.
     pub fn get_draw_time(&self, schedule: &KeySchedule) -> Option<Instant> {
         schedule.is_view_fresh(self.next_draw).then_some(self.next_draw)
@@ -96,9 +101,9 @@ impl ShareSource {
         auditor.log_secret(SecretName::Share(label), &*share);
         auditor.log_secret(SecretName::Channel, self.channel_secret.as_bytes());
         auditor.log_epoch(&epoch);
-        schedule.push_frozen_generation(now.instant, epoch);
+        schedule.push_shared_generation(now.instant, epoch);
         let offer = Offer { label, share, age_ms: 0, first_generation: schedule.find_first_generation(now.instant) };
-        // The generation expires 2.5 s after `view_time`, so in this process no later view is needed.
+        // An eviction freezes the generation, so in this process no later view is needed.
         self.embedded.insert_offer(now.instant, Offer { share: secret, ..offer }, view_time);
         self.offers.push_back((now.instant, offer));
     }

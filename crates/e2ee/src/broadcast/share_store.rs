@@ -72,10 +72,9 @@ impl ShareStore {
             let pending_shares = entry.shares.iter_mut().filter(|share| share.required_view.is_some());
             let mut due_shares = pending_shares.take_while(|share| share.required_view <= view_time).peekable();
             while let Some(share) = due_shares.next() {
-                // A new link brings a history that only grants need.
-                let is_history = now > share.drawn_at + VALIDITY || !distributor.has_members();
+                // A member needs every share, because any may have sealed frames. Joiners get theirs in the grant.
                 let label = ShareLabel { incarnation, generation: share.generation };
-                if !(is_history && due_shares.peek().is_some()) {
+                if distributor.has_members() || due_shares.peek().is_none() {
                     if !distributor.publish_share(now, label, &share.secret) {
                         return;
                     }
@@ -95,8 +94,8 @@ impl ShareStore {
             let required_view = entry.shares.iter().find_map(|share| share.required_view);
             required_view.is_some() && required_view <= distributor.view_time()
         };
-        let release_time = self.incarnations.values().any(is_due).then_some(Instant::ZERO);
-        release_time.or(distributor.get_insertion_time()).filter(|_| distributor.can_publish())
+        let can_release = distributor.can_publish_share() && self.incarnations.values().any(is_due);
+        can_release.then_some(Instant::ZERO).or(distributor.get_insertion_time().filter(|_| distributor.can_publish()))
     }
 
     /// Returns the next share whose update is among those up to `stored_generation`.

@@ -350,11 +350,12 @@ impl Subscription {
         }
         self.clock_requests.record_bundle();
         self.get_gap_counter().record_bundle(now, bundle, context.is_video_declined);
-        // The end of a broadcast is true at any age.
+        // The end of a broadcast is true at any age. A merged bundle has the heartbeat of its last part.
         let mut session = Self::get_admitted_session(&mut self.session);
-        if let (Some(heartbeat), Some(Reader { keys, .. })) = (bundle.heartbeat, &mut self.reader)
+        if let (Some(heartbeat), Some(Reader { keys, request_delay, .. })) = (bundle.heartbeat, &mut self.reader)
             && !heartbeat.has_ended
             && !keys.opener.anchor.check_freshness(now, heartbeat.timestamp_ms)
+            && !keys.opener.has_doubtful_frame(now, bundle, *request_delay)
         {
             // A challenge is answered sooner than requests that the publisher ignores.
             if let Some(session) = session.filter(|_| !self.clock_requests.has_proof())

@@ -7,10 +7,11 @@ use blindrelay_e2ee::{
     AcceptedSender, BroadcastReceiver, BroadcastSender, KeyStreamRequest, KeyStreamSender, OfferHandshake,
     ReceiverEvent, Refusal, SenderMessage, StreamOrigin,
 };
+use blindrelay_proto::bundle::LayerSet;
 use blindrelay_proto::distribution::{ChannelRoot, Clearance};
 use blindrelay_proto::{
-    ChannelSecret, Delegated, DistributorId, Entropy, Identity, KeyCursor, KeyUpdate, Manifest, Now, Role, Route,
-    Serial, Signed, Signer, StreamHeader, StreamId, Ticket, Track, Trust,
+    Bundle, ChannelSecret, Delegated, DistributorId, Entropy, Identity, KeyCursor, KeyUpdate, Manifest, Now, Role,
+    Route, Serial, Signed, Signer, StreamHeader, StreamId, Ticket, Track, Trust,
 };
 use bytes::Bytes;
 
@@ -489,4 +490,46 @@ fn distributor_accepts_only_the_holder_of_a_publisher_credential_on_its_own_link
     let Some(SenderMessage::Offer(opened)) = accepted.session.open_sender_message(&sealed) else { panic!("no offer") };
     assert_eq!((accepted.channel, opened.label), (CHANNEL, offer.label));
     assert!(accepted.session.open_sender_message(&sealed).is_none());
+}
+
+/// A roster that has lost its data can register a number twice.
+#[test]
+fn viewer_follows_a_successor_with_the_same_incarnation_number() {
+    for distributor_count in 1..=3 {
+        let mut cluster = Cluster::new(distributor_count);
+        cluster.join_viewer();
+        cluster.restart_publisher();
+        cluster.run(400);
+        let previous = cluster.publisher.sender.header().incarnation;
+        while cluster.publisher.sender.header().incarnation <= previous {
+            cluster.publisher = cluster.create_publisher(previous.number);
+        }
+        cluster.distributors.iter_mut().for_each(|(_, distributor)| distributor.next_offer = 0);
+        cluster.run(8000);
+        assert_eq!(cluster.viewers[0].frame_times.last(), Some(&cluster.time_ms));
+    }
+}
+
+/// A relay gives a merged backlog the heartbeat of its last part.
+#[test]
+fn doubtful_frames_before_a_heartbeat_wait_for_a_clock_proof() {
+    for (delay_ms, is_accepted) in [(7500, true), (10_500, false)] {
+        let mut cluster = Cluster::new(1);
+        cluster.join_viewer();
+        cluster.run(18_000);
+        let (sender, now) = (&mut cluster.publisher.sender, get_now(cluster.time_ms));
+        sender.seal_frame(now, create_frame(Track::Audio, false, cluster.time_ms)).unwrap();
+        let parts = [(); 2].map(|()| sender.finish_bundle(now));
+        let [mut merged, heartbeat] = parts.each_ref().map(|bytes| Bundle::decode(bytes).unwrap());
+        merged.merge(heartbeat, LayerSet::ALL);
+        assert!(merged.heartbeat.is_some());
+
+        let (receiver, now) = (&mut cluster.viewers[0].receiver, get_now(cluster.time_ms + delay_ms));
+        _ = receiver.handle_bundle(now, merged.encode().into());
+        receiver.advance(now);
+        let proof = sender.sign_clock_proof(now, receiver.poll_clock_request().unwrap());
+        receiver.handle_clock_proof(now, &proof);
+        let has_frame = std::iter::from_fn(|| receiver.poll_event()).any(|it| matches!(it, ReceiverEvent::Frame(_)));
+        assert_eq!(has_frame, is_accepted, "delay_ms = {delay_ms}");
+    }
 }

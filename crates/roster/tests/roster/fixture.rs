@@ -134,7 +134,7 @@ impl Node for Publisher {
         if std::mem::take(&mut self.has_new_joiners) {
             self.admit_joiners();
         }
-        self.watcher.set_has_relay(self.has_relay);
+        self.watcher.set_can_send(self.has_relay);
         if self.has_relay {
             self.watcher.start_registration(now, self.takeover);
         } else {

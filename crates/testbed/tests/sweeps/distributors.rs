@@ -246,3 +246,57 @@ fn assert_no_frame_lacks_its_key(scenario: &Scenario) {
         assert_eq!(frame_count, 0, "seed {seed}: {frame_count} frames lacked their key");
     }
 }
+
+/// Returns events that raise the round trip of `target` by 200 ms a second from 3 s on, up to `rtt_ms`, and their links.
+fn create_growing_queue(target: &str, rtt_ms: u32) -> String {
+    let steps = (1..=rtt_ms.div_ceil(200)).map(|index| (index + 2, rtt_ms.min(index * 200)));
+    let format_link = |(at_s, rtt_ms)| format!("link.queue{at_s} = {{ rtt_ms = {rtt_ms} }}\n");
+    let format_event =
+        |(at_s, _)| format!("{{ at_s = {at_s}, action = 'set_link', target = '{target}', link = 'queue{at_s}' }},");
+    let (links, events): (String, String) = steps.map(|step| (format_link(step), format_event(step))).unzip();
+    format!("{links}event = [{events}]\n")
+}
+
+#[test]
+fn publisher_behind_a_long_queue_sends_every_frame() {
+    for rtt_ms in [1300, 1700] {
+        let events = create_growing_queue("publisher:b", rtt_ms);
+        assert_broadcast_passes(
+            "distributor_count = 2, old_ticket_percent = 30",
+            "viewer_count = 10",
+            &format!(
+                "{events}[expect]\n'publisher.paused_ms' = {{ max = 0 }}\n'viewers.all.delivered_percent' = {{ min = 99.9 }}"
+            ),
+        );
+    }
+}
+
+/// Its roster view stays fresh, but its shares are stored too late to seal all frames.
+#[test]
+fn standby_replaces_a_publisher_whose_round_trip_leaves_gaps_between_generations() {
+    let events = create_growing_queue("publisher:b", 2200);
+    let scenario = create_broadcast("distributor_count = 2", "viewer_count = 4, standby = true", &events);
+    for seed in 1..=10 {
+        let report = simulate(&Scenario { seed, ..scenario.clone() }, &FaultConfig::default()).report;
+        let delivery = &report.viewers.timeline[20].delivery;
+        assert!(delivery.delivered_percent >= Some(99.0), "seed {seed}: {:?}", delivery.delivered_percent);
+    }
+}
+
+#[test]
+fn viewers_leave_a_distributor_whose_keys_follow_their_frames() {
+    for rtt_ms in [1300, 2000] {
+        let events = create_growing_queue("distributor:all", rtt_ms);
+        // With only slow distributors the viewers stay, and their frames wait.
+        let bounds = "[expect]\n'viewers.all.delivered_percent' = { min = 99.9 }\n";
+        assert_broadcast_passes("distributor_count = 1", "viewer_count = 10", &format!("{events}{bounds}"));
+        assert_broadcast_passes(
+            "distributor_count = 2",
+            "viewer_count = 10, removals_per_s = 0.1",
+            &format!(
+                "link.slow = {{ rtt_ms = {rtt_ms} }}\n\
+                 event = [{{ at_s = 0, action = 'set_link', target = 'distributor:random', link = 'slow' }}]\n{bounds}"
+            ),
+        );
+    }
+}

@@ -47,6 +47,8 @@ use crate::wrap::SecretKey;
 const INSERTION_INTERVAL: Duration = Duration::from_millis(200);
 /// No generation is created while this many updates are on their way to a relay, so a slow uplink merges them.
 const MAX_UNSTORED_UPDATE_COUNT: u64 = 2;
+/// The same for shares, which cannot be merged. It exceeds the draws in any round trip at which a roster view stays fresh.
+const MAX_UNSTORED_SHARE_UPDATE_COUNT: u64 = 6;
 
 /// A publisher's sizes and totals.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -184,7 +186,7 @@ impl Distributor {
         self.view_time = self.view_time.max(Some(view_time));
     }
 
-    fn is_view_fresh(&self, now: Instant) -> bool {
+    pub(super) fn is_view_fresh(&self, now: Instant) -> bool {
         self.view_time.is_some_and(|view_time| now < view_time + VALIDITY)
     }
 
@@ -233,6 +235,11 @@ impl Distributor {
         self.view_time.is_some() && self.generation - self.stored_generation < MAX_UNSTORED_UPDATE_COUNT
     }
 
+    /// Like `can_publish`, for an update with a share.
+    pub(super) fn can_publish_share(&self) -> bool {
+        self.view_time.is_some() && self.generation - self.stored_generation < MAX_UNSTORED_SHARE_UPDATE_COUNT
+    }
+
     /// Returns when an update is due only because many joiners wait to enter the key tree.
     pub(super) fn get_insertion_time(&self) -> Option<Instant> {
         self.tree.has_many_insertions().then(|| self.last_update_at + INSERTION_INTERVAL)
@@ -248,7 +255,7 @@ impl Distributor {
     ///
     /// The sender may use a share whatever this distributor does, so it follows only the commit of the last eviction.
     pub(super) fn publish_share(&mut self, now: Instant, label: ShareLabel, share: &SecretKey) -> bool {
-        while self.can_publish() {
+        while self.can_publish_share() {
             let commit = self.commit_tree(now, share);
             if commit.is_complete {
                 self.queue_update(&commit, Some(label), share);
@@ -319,11 +326,12 @@ impl Distributor {
         }
     }
 
-    /// Expires sessions and handshakes.
+    /// Expires sessions, handshakes and questions.
     pub(super) fn advance(&mut self, now: Now) {
         self.expire_sessions(now);
         self.advance_earlier_runs(now.instant);
         self.expire_hellos(now.instant);
+        self.questions.expire_entries(now.instant, &mut self.output.counters);
     }
 
     /// Returns when `advance` must run next. Expiries need no timer: they matter only to the next update.

@@ -11,7 +11,7 @@ use blindrelay_client::node::{
 };
 use blindrelay_e2ee::audit::KeyLog;
 use blindrelay_e2ee::{Frame, OutgoingFrame};
-use blindrelay_proto::{Entropy, Instant, Node, Now, Outbox, Signer, Track, UnixTime};
+use blindrelay_proto::{Counters, Entropy, Instant, Node, Now, Outbox, Signer, Track, UnixTime};
 use blindrelay_relay::{RelayConfig, RelayNode};
 use blindrelay_roster::{AdminNode, MemoryStorage, RosterConfig, RosterNode};
 use blindrelay_testbed::plan::{Deployment, Member, Topology};
@@ -189,6 +189,24 @@ impl Network {
 
     pub fn cut_publisher_from_roster(&mut self) {
         self.cut_paths.push([self.publisher_port, ROSTER_PORT]);
+    }
+
+    pub fn cut_distributor_from_roster(&mut self) {
+        self.cut_paths.push([FIRST_DISTRIBUTOR_PORT, ROSTER_PORT]);
+    }
+
+    /// Lets no datagram of the current publisher pass.
+    pub fn isolate_publisher(&mut self) {
+        self.cut_paths.extend((1..FIRST_PUBLISHER_PORT).map(|port| [self.publisher_port, port]));
+    }
+
+    pub fn restore_paths(&mut self) {
+        self.cut_paths.clear();
+    }
+
+    /// Returns the number of channels that the first distributor serves, and its counters.
+    pub fn get_distributor_status(&self) -> (usize, Counters) {
+        (self.distributors[0].list_channels(self.now).len(), self.distributors[0].counters())
     }
 
     /// Sends the revocation of the first distributor to the roster, and to no relay.

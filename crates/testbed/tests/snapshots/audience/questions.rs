@@ -186,3 +186,81 @@ fn question_that_the_application_has_not_taken_outlasts_the_publisher() {
         assert_eq!(network.viewers[0].list_question_states().last(), Some(&Received));
     }
 }
+
+/// Returns a network whose only distributor has queued a question of each of `asker_count` viewers that have left.
+fn start_with_departed_askers(asker_count: u32) -> Network {
+    let mut network = Network::start_with_questions(1, asker_count);
+    queue_questions(&mut network);
+    network.viewers.iter_mut().for_each(|viewer| viewer.node.leave(network.now));
+    network.run_for(1);
+    network
+}
+
+/// Replaces the publisher by one that has the credential of `member`, and returns the questions that it gets within 6 s.
+fn pull_with_credential(network: &mut Network, member: Member) -> Vec<String> {
+    network.restart_publisher(network.deployment.issue_publisher_to(member, 0));
+    network.edit_info(|info| info.accepts_questions = true);
+    network.run_for(6);
+    network.take_questions()
+}
+
+#[test]
+fn queued_question_outlasts_29_minutes_without_a_publisher() {
+    let mut network = start_with_departed_askers(2);
+    network.isolate_publisher();
+    network.run_for(29 * 60);
+    network.remove_subscriber(0);
+    assert_eq!(pull_with_credential(&mut network, Member::Publisher(0)), ["1"]);
+}
+
+#[test]
+fn expired_question_is_counted_and_ends_its_channel() {
+    let mut network = start_with_departed_askers(1);
+    network.isolate_publisher();
+    network.run_for(32 * 60);
+    let (channel_count, counters) = network.get_distributor_status();
+    assert_eq!((channel_count, counters.get("question_expired")), (0, 1));
+}
+
+#[test]
+fn question_waits_for_the_credential_that_can_open_it() {
+    let mut network = start_with_departed_askers(7);
+    assert!(pull_with_credential(&mut network, Member::Standby(0)).is_empty());
+    assert_eq!(network.publisher.get_status(network.now).queued_question_count, 0);
+    network.add_viewer(7);
+    network.run_for(3);
+    network.ask_question(7, "For the standby").unwrap();
+    network.run_for(2);
+    assert_eq!(network.take_questions(), ["For the standby"]);
+    let mut questions = pull_with_credential(&mut network, Member::Publisher(0));
+    questions.sort();
+    assert_eq!(questions, ["0", "1", "2", "3", "4", "5", "6"]);
+}
+
+#[test]
+fn distributor_without_a_roster_view_withholds_its_questions() {
+    let mut network = start_with_departed_askers(2);
+    network.cut_distributor_from_roster();
+    network.remove_subscriber(0);
+    network.run_for(3);
+    network.edit_info(|info| info.accepts_questions = true);
+    network.run_for(5);
+    assert_eq!(network.take_questions(), [""; 0]);
+    network.restore_paths();
+    network.run_for(6);
+    assert_eq!(network.take_questions(), ["1"]);
+}
+
+#[test]
+fn queued_questions_are_counted_while_questions_are_closed() {
+    for distributor_count in DISTRIBUTOR_COUNTS {
+        let mut network = Network::start_with_questions(distributor_count, 4);
+        queue_questions(&mut network);
+        network.run_for(1);
+        for _ in 0..20 {
+            network.run_for_ms(500);
+            assert_eq!(network.publisher.get_status(network.now).queued_question_count, 4);
+        }
+        assert!(network.take_questions().is_empty());
+    }
+}
