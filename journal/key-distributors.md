@@ -82,7 +82,7 @@ When everyone lost the roster, the publisher went on to the generation that it h
 viewers had lost up to 0.5 s, and `publish` exited with 0. Counting those frames as undelivered would only report the loss, and a longer wait for the key ends at the freshness window.
 
 A generation that some distributors lack now activates only while the roster view is under 1.25 s old, since their viewers then can get it elsewhere. The price is a pause that starts up to 0.5 s sooner, so
-an outage of 2 to 2.5 s now causes one. Frames can still lack their key if the roster fails while viewers leave a dead distributor (`sim --random 1 --seed 1000000031146`).
+an outage of 2 to 2.5 s now causes one. Frames can still [lack their key](bug-key-source-changes.md#open-a-long-roster-outage-during-a-failover) if the roster fails for long while viewers leave a dead distributor.
 
 Of 150 random schedules with distributors (seeds from 10^12 + 31000), 19 missed P5 before the changes of these two sections and 21 after, and none P1 to P4.
 
@@ -249,8 +249,8 @@ each distributor, so of two instances the one with the offers wins.
 
 ### Generations
 
-An incarnation with distributors draws a share every 500 ms, while its own roster view is fresh. The generation is **frozen at birth**: it is
-valid until 2.5 s after the sender's view at the draw. The embedded distributor wraps it at once. An external one probes the roster, and wraps
+An incarnation with distributors draws a share every 500 ms, while its own roster view is fresh. The generation is
+valid until 2.5 s after the sender's view, and later views [extend it](bug-distributors-halve-round-trip.md) to at most 2.5 s after the draw. The embedded distributor wraps it at once. An external one probes the roster, and wraps
 it once a majority has answered that probe. A new link gets the shares that a joiner could still need. The sender activates 450 ms after all
 distributors have stored the update, without those that have stored none for 2.5 s. If the active generation expires first, [one suffices](#frames-before-a-pause).
 
@@ -275,7 +275,7 @@ A restart of the sender costs a viewer one slice and one clock proof. Relays bat
 
 ### Safety rules
 
-1. A generation that is offered seals only until 2.5 s after its share was drawn. Nothing extends it.
+1. A generation that is offered seals only until 2.5 s after its share was drawn. Nothing extends it further.
 2. An external distributor releases a share, by wrap or grant, only under a roster view that (a) was probed after the offer arrived, and (b) covers the subscriber.
 3. (a) The probe nonce hashes its predecessor and each new offer. (b) Replies state a hash of the covered lookups.
 4. A commit that defers an eviction carries no share.

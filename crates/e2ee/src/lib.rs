@@ -27,8 +27,8 @@ pub use broadcast::{
     AcceptedSender, Announcement, BroadcastReceiver, BroadcastSender, Distributor, DistributorMessage,
     DistributorReport, FRESHNESS_WINDOW, HandshakeJob, HandshakeResult, KeyStreamRequest, KeyStreamSender, Offer,
     OfferHandshake, OfferSession, QUESTION_INTERVAL, QuestionBatch, QuestionId, QuestionPath, QuestionRequest,
-    QuestionState, ReceiverEvent, Refusal, SealedQuestion, SenderEvent, SenderMessage, SenderStats, SliceError,
-    StreamOrigin, split_hello,
+    QuestionState, ReceiverEvent, Refusal, SealedQuestion, SenderEvent, SenderMessage, SenderStats, ShareStore,
+    SliceError, StreamOrigin, split_hello,
 };
 pub use call::{
     AnswerMode, CallEnd, CallEvent, CallId, CallSession, KEEP_ALIVE_INTERVAL, OutputCheck, PathProposal, SafetyCode,

@@ -103,6 +103,15 @@ fn random_fault_schedules_with_distributors_keep_p1_to_p4() {
     });
 }
 
+/// The seeds from 3 × 10^12 on also restart publishers during a takeover, and have round trips of up to 2 s.
+#[test]
+fn random_fault_schedules_with_standbys_and_long_queues_keep_p1_to_p4_and_recover() {
+    (0..24).into_par_iter().for_each(|index| {
+        let report = simulate_random(3_000_000_000_000 + index).report;
+        assert!(report.violations.values().all(|count| *count == 0) && report.errors.is_empty(), "{report}");
+    });
+}
+
 #[test]
 fn joiners_at_every_10_ms_of_a_rotation_play_within_3_seconds() {
     let events = [

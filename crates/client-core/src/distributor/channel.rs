@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use blindrelay_e2ee::{
     DistributorReport, HandshakeJob, HandshakeResult, KeyStreamSender, Offer, QuestionBatch, QuestionRequest,
+    ShareStore,
 };
 use blindrelay_proto::distribution::ClaimKey;
 use blindrelay_proto::time::find_earliest;
@@ -36,6 +37,8 @@ pub struct Channel {
     observer: RosterObserver,
     /// `None` from the announcement of a higher incarnation until the next offer.
     broadcast: Option<Broadcast<KeyStreamSender>>,
+    /// The shares of the incarnation that has ended, and until when they wait for that offer.
+    retained_shares: Option<(ShareStore, Instant)>,
     /// The highest incarnation number that a relay has announced.
     announced_number: u64,
     /// When the newest incarnation started.
@@ -75,6 +78,7 @@ impl Channel {
             connection,
             observer,
             broadcast: None,
+            retained_shares: None,
             announced_number: 0,
             started_at: now.instant,
             past_admission_count: 0,
@@ -119,6 +123,7 @@ impl Channel {
             connection.endpoint.counters_mut().increment("key_stream_superseded");
             connection.endpoint.counters_mut().merge(broadcast.sender.distributor.counters());
             self.past_admission_count += broadcast.sender.distributor.get_stats().admission_count;
+            self.retained_shares = Some((broadcast.sender.into_shares(), now.instant + VIEW_LEASE));
             self.announced_number = header.incarnation.number;
             let (trust, claim_key) = (connection.trust.clone(), self.claim_key.clone());
             let observer = RosterObserver::new(trust, signer, self.id, claim_key, &mut self.entropy);
@@ -127,8 +132,11 @@ impl Channel {
     }
 
     pub fn handle_offer(&mut self, now: Now, offer: Offer) {
-        let required_view = self.observer.request_view(now.instant, &offer.compute_binding());
-        self.start_incarnation(now).handle_offer(now, offer, required_view);
+        let retained_shares = self.retained_shares.take();
+        for offer in retained_shares.iter().flat_map(|(shares, _)| shares.iterate_offers(now.instant)).chain([offer]) {
+            let required_view = self.observer.request_view(now.instant, &offer.compute_binding());
+            self.start_incarnation(now).handle_offer(now, offer, required_view);
+        }
     }
 
     pub fn has_queued_question(&self) -> bool {
@@ -273,6 +281,7 @@ impl Node for Channel {
     }
 
     fn advance(&mut self, now: Now, outbox: &mut Outbox) {
+        self.retained_shares.take_if(|(_, expiry)| *expiry <= now.instant);
         self.connection.advance_selector(now.instant);
         self.process_events(now);
         self.ingest.update(now, &mut self.connection, self.broadcast.as_mut());
@@ -292,6 +301,7 @@ impl Node for Channel {
     fn poll_timeout(&self) -> Option<Instant> {
         let observer_time = self.observer.poll_timeout().filter(|_| self.broadcast.is_some());
         let broadcast_time = self.broadcast.as_ref().and_then(Broadcast::poll_timeout);
-        find_earliest([self.connection.poll_timeout(), observer_time, broadcast_time])
+        let share_expiry = self.retained_shares.as_ref().map(|(_, expiry)| *expiry);
+        find_earliest([self.connection.poll_timeout(), observer_time, broadcast_time, share_expiry])
     }
 }

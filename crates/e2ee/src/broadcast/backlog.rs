@@ -1,13 +1,13 @@
 //! Authentic bundles that wait for their keys, and their release in order.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use blindrelay_proto::{Bundle, Counters, DecodeError, Instant};
 use blindrelay_sframe::Header;
 use bytes::Bytes;
 
 use super::context::ReceiverEvent;
-use super::limits::MAX_KEY_WAIT;
 use crate::epoch::{Epoch, split_key_id};
 use crate::opener::{FrameOpener, OpenError};
 use crate::output::Output;
@@ -138,10 +138,10 @@ impl Backlog {
         }
     }
 
-    /// Drops the first bundles while they have waited too long or the backlog is too large.
-    pub fn enforce_limits(&mut self, now: Instant, counters: &mut Counters) {
+    /// Drops the first bundles while they have waited for over `max_wait` or the backlog is too large.
+    pub fn enforce_limits(&mut self, now: Instant, max_wait: Duration, counters: &mut Counters) {
         while let Some(first) = self.bundles.front()
-            && (now - first.arrived_at > MAX_KEY_WAIT
+            && (now - first.arrived_at > max_wait
                 || self.bundles.len() > MAX_BUNDLE_COUNT
                 || self.total_length > MAX_TOTAL_LENGTH)
         {

@@ -35,6 +35,8 @@ const LATE_SOURCE_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_BUNDLE_GAP: Duration = Duration::from_millis(300);
 /// Relays' reports of a stall open at most one source in this time.
 const STALL_HINT_INTERVAL: Duration = Duration::from_millis(250);
+/// A relay that has refused a key stream, as for a distributor that its manifest lacks, opens it only at another request.
+const FOLLOW_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// The viewers that return to a distributor spread their hellos and leave signals over this many milliseconds.
 const RETURN_PERIOD_MS: u64 = 10_000;
 /// The worse sources stay open until the current one has missed no generation for this long, plus a random part of
@@ -99,6 +101,8 @@ pub struct KeySources {
     wait: Duration,
     last_bundle_at: Option<Instant>,
     next_hint_time: Instant,
+    /// When the stalled key streams are requested again, if there are any.
+    next_follow_time: Option<Instant>,
     outage_clock: OutageClock,
     /// The shares that no subscription has taken, with their arrival. They are boxed so that no move leaves a copy.
     shares: VecDeque<(Instant, ShareLabel, Box<SecretKey>)>,
@@ -168,7 +172,11 @@ impl KeySources {
         }
         let mut previous = std::mem::take(&mut self.sources);
         let worst_rank = ranking.iter().rposition(|id| previous.iter().any(|source| source.id == *id)).unwrap_or(0);
-        (self.ranking, self.current_rank, self.has_exhausted_ranking) = (ranking, 0, false);
+        // The embedded distributor stays in use unless there is a new alternative.
+        self.has_exhausted_ranking &= ranking.iter().all(|id| self.ranking.contains(id));
+        let is_embedded_current = self.has_exhausted_ranking && self.current_rank == self.ranking.len();
+        self.current_rank = if is_embedded_current { ranking.len() } else { 0 };
+        self.ranking = ranking;
         self.health.clear();
         for rank in 0..self.ranking.len().min(worst_rank + 1) {
             match previous.iter().position(|source| source.id == self.ranking[rank]) {
@@ -426,6 +434,13 @@ impl KeySources {
     /// Sends the signals that are due. `is_continuing` states that the viewer reads the followed incarnation already.
     pub fn advance(&mut self, now: Instant, is_continuing: bool, context: &mut Context) {
         while self.shares.pop_front_if(|(arrived_at, ..)| now >= *arrived_at + SHARE_LIFETIME).is_some() {}
+        let stalled = self.sources.iter().filter(|source| source.is_stalled);
+        if self.next_follow_time.take_if(|time| *time <= now).is_some() {
+            stalled.for_each(|source| context.push_request(source.id, KeyStreamRequest::Follow(source.get_cursor())));
+        } else {
+            let has_stall = stalled.count() > 0;
+            self.next_follow_time = has_stall.then(|| self.next_follow_time.unwrap_or(now + FOLLOW_RETRY_INTERVAL));
+        }
         for session in self.sources.iter_mut().filter(|source| !source.is_skipped).filter_map(Source::session_mut) {
             session.check_membership(now, None, false, context);
             session.send_due_hello(now, is_continuing, context);
@@ -434,10 +449,12 @@ impl KeySources {
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
+        let has_stall = self.sources.iter().any(|source| source.is_stalled);
         self.sources
             .iter()
             .filter(|source| !source.is_skipped)
             .filter_map(|source| source.session()?.poll_timeout(None))
+            .chain(has_stall.then(|| self.next_follow_time.unwrap_or_default()))
             .min()
     }
 }

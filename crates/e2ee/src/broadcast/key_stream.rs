@@ -73,6 +73,11 @@ impl KeyStreamSender {
         self.reported_admission = None;
     }
 
+    /// Ends the incarnation, and returns its shares for the next one. Publishers offer each share once on a link.
+    pub fn into_shares(self) -> ShareStore {
+        self.shares
+    }
+
     /// States whether a roster majority hears no publisher, with `Some(true)` if that has stated its end.
     pub fn set_roster_silence(&mut self, has_ended: Option<bool>) {
         self.roster_silence = has_ended;

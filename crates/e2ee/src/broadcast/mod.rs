@@ -35,4 +35,5 @@ pub use path::SliceError;
 pub use question::{QUESTION_INTERVAL, QuestionBatch, QuestionId, QuestionRequest, QuestionState, SealedQuestion};
 pub use receiver::{Announcement, BroadcastReceiver, QuestionPath};
 pub use sender::{BroadcastSender, SenderEvent};
+pub use share_store::ShareStore;
 pub use signal::{Refusal, split_hello};

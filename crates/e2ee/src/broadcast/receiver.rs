@@ -453,7 +453,7 @@ impl BroadcastReceiver {
         result.inspect_err(|error| self.context.output.counters.increment(*error))
     }
 
-    /// Verifies a bundle and releases its frames, or keeps them for up to 5 s until their keys arrive.
+    /// Verifies a bundle and releases its frames, or keeps them for up to 10 s until their keys arrive.
     /// Returns the bundle's authenticated incarnation and sequence number, also for a fresh heartbeat or a duplicate.
     pub fn handle_bundle(&mut self, now: Now, bytes: Bytes) -> Result<(Incarnation, u64), BundleError> {
         let result = self.accept_bundle(now, &bytes);

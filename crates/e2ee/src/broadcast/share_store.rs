@@ -12,6 +12,7 @@ use blindrelay_proto::distribution::ShareLabel;
 use super::distributor::{Admission, Distributor};
 use super::limits::{MAX_KEY_WAIT, VALIDITY};
 use super::offer::{Offer, SHARE_LIFETIME};
+use super::share_source::DRAW_INTERVAL;
 use super::signal::GrantedKeys;
 use crate::wrap::SecretKey;
 
@@ -19,6 +20,8 @@ use crate::wrap::SecretKey;
 const MAX_INCARNATION_COUNT: usize = 4;
 /// The most shares of one incarnation. A grant with all shares is still a valid signal.
 const MAX_SHARE_COUNT: usize = 25;
+/// The shares that can seal the frames of `MAX_KEY_WAIT` while the publisher draws without a pause.
+const MEMBER_SHARE_COUNT: usize = MAX_KEY_WAIT.saturating_add(VALIDITY).div_duration_f64(DRAW_INTERVAL) as usize;
 
 struct Share {
     generation: u64,
@@ -35,6 +38,7 @@ struct IncarnationShares {
     first_generation: u64,
 }
 
+/// The recent shares of a channel's publishers.
 #[derive(Default)]
 pub struct ShareStore {
     /// By the number of the sender's incarnation.
@@ -45,7 +49,7 @@ pub struct ShareStore {
 
 impl ShareStore {
     /// Keeps `offer` until the distributor has a view time of at least `required_view`.
-    pub fn insert_offer(&mut self, now: Instant, offer: Offer, required_view: Instant) {
+    pub(super) fn insert_offer(&mut self, now: Instant, offer: Offer, required_view: Instant) {
         let Offer { label: ShareLabel { incarnation, generation }, share: secret, age_ms, first_generation } = offer;
         let entry = self.incarnations.entry(incarnation).or_default();
         if entry.shares.back().is_none_or(|newest| newest.generation < generation) {
@@ -61,8 +65,20 @@ impl ShareStore {
         }
     }
 
+    /// Iterates over offers that give another store the same shares.
+    pub fn iterate_offers(&self, now: Instant) -> impl Iterator<Item = Offer> {
+        self.incarnations.iter().flat_map(move |(&incarnation, entry)| {
+            entry.shares.iter().map(move |share| Offer {
+                label: ShareLabel { incarnation, generation: share.generation },
+                share: share.secret.clone(),
+                age_ms: (now - share.drawn_at).as_millis().try_into().unwrap_or(u32::MAX),
+                first_generation: entry.first_generation,
+            })
+        })
+    }
+
     /// Erases the old shares, and makes `distributor` publish those that its view permits.
-    pub fn advance(&mut self, now: Instant, distributor: &mut Distributor) {
+    pub(super) fn advance(&mut self, now: Instant, distributor: &mut Distributor) {
         self.incarnations.retain(|_, entry| {
             entry.shares.retain(|share| now < share.drawn_at + SHARE_LIFETIME);
             !entry.shares.is_empty()
@@ -89,7 +105,7 @@ impl ShareStore {
     }
 
     /// Returns when `advance` must run next.
-    pub fn poll_timeout(&self, distributor: &Distributor) -> Option<Instant> {
+    pub(super) fn poll_timeout(&self, distributor: &Distributor) -> Option<Instant> {
         let is_due = |entry: &IncarnationShares| {
             let required_view = entry.shares.iter().find_map(|share| share.required_view);
             required_view.is_some() && required_view <= distributor.view_time()
@@ -99,15 +115,19 @@ impl ShareStore {
     }
 
     /// Returns the next share whose update is among those up to `stored_generation`.
-    pub fn poll_stored_share(&mut self, stored_generation: u64) -> Option<ShareLabel> {
+    pub(super) fn poll_stored_share(&mut self, stored_generation: u64) -> Option<ShareLabel> {
         self.unstored.pop_front_if(|(generation, _)| *generation <= stored_generation).map(|(_, label)| label)
     }
 
     /// Returns the released shares that the viewer of `admission` needs.
-    pub fn collect_shares(&self, now: Instant, admission: &Admission) -> GrantedKeys {
+    pub(super) fn collect_shares(&self, now: Instant, admission: &Admission) -> GrantedKeys {
         // Another distributor may have served the viewer, whose frames then wait for their keys.
         let member_since = admission.is_continuing.then_some(Instant::ZERO).or(admission.member_since);
-        let member_start = member_since.map(|since| since.max(now - MAX_KEY_WAIT));
+        // An outage of the roster delays the grant and stops the draws, so as many shares then reach further back.
+        let all_shares = self.incarnations.values().flat_map(|entry| &entry.shares);
+        let excluded_expiry = all_shares.rev().nth(MEMBER_SHARE_COUNT).map(|share| share.drawn_at + VALIDITY);
+        let history_start = excluded_expiry.unwrap_or_default().min(now - MAX_KEY_WAIT);
+        let member_start = member_since.map(|since| since.max(history_start));
         let mut shares = Vec::new();
         for (&incarnation, entry) in &self.incarnations {
             let is_needed = |share: &&Share| {

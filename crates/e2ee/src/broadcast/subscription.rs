@@ -13,7 +13,7 @@ use super::backlog::{Backlog, FrameKeys, Progress, release_frames};
 use super::clock_requests::{ClockQuery, ClockRequests};
 use super::context::{Context, ReceiverEvent};
 use super::key_sources::KeySources;
-use super::limits::FRESHNESS_WINDOW;
+use super::limits::{FRESHNESS_WINDOW, MAX_KEY_WAIT};
 use super::path::SliceError;
 use super::session::{Session, SessionEvent};
 use super::signal::{Grant, PublisherSignal, Refusal, ViewerMessage};
@@ -138,6 +138,11 @@ impl Subscription {
             Some(_) => self.get_key_wait_start().is_some(),
             None => next_generation <= bundle.generation,
         })
+    }
+
+    /// Returns how long a frame waits for its key. A change of the distributor can include an outage of the roster.
+    fn get_max_key_wait(&self) -> Duration {
+        if self.header.get_distribution().is_some() { FRESHNESS_WINDOW } else { MAX_KEY_WAIT }
     }
 
     /// Returns since when a frame has waited for its key.
@@ -396,7 +401,7 @@ impl Subscription {
                 }
             }
         }
-        self.backlog.enforce_limits(now, &mut context.output.counters);
+        self.backlog.enforce_limits(now, self.get_max_key_wait(), &mut context.output.counters);
         self.has_ended |= bundle.is_final();
         self.report_final_gap(context);
         // A relay that withholds the answer must not seem to make progress.
@@ -440,7 +445,7 @@ impl Subscription {
         {
             self.release_backlog(now, context);
         }
-        self.backlog.enforce_limits(now, &mut context.output.counters);
+        self.backlog.enforce_limits(now, self.get_max_key_wait(), &mut context.output.counters);
         self.report_final_gap(context);
         let key_wait_start = self.get_key_wait_start();
         let awaits_answer = self.reader.as_ref().is_some_and(|reader| reader.keys.opener.awaits_answer());

@@ -1,11 +1,12 @@
 //! A publisher with external distributors, on a network without delay.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use blindrelay_e2ee::audit::SecretName;
 use blindrelay_e2ee::{
-    AcceptedSender, BroadcastReceiver, BroadcastSender, KeyStreamRequest, KeyStreamSender, OfferHandshake,
-    ReceiverEvent, Refusal, SenderMessage, StreamOrigin,
+    AcceptedSender, BroadcastReceiver, BroadcastSender, DistributorReport, KeyStreamRequest, KeyStreamSender,
+    OfferHandshake, ReceiverEvent, Refusal, SenderMessage, StreamOrigin,
 };
 use blindrelay_proto::bundle::LayerSet;
 use blindrelay_proto::distribution::{ChannelRoot, Clearance};
@@ -29,6 +30,8 @@ struct Origin<S> {
     clearance: Clearance,
     is_running: bool,
     has_roster: bool,
+    /// How much older the roster view of an external distributor is.
+    view_delay_ms: u64,
     stores_updates: bool,
     /// The next generation that an external distributor is offered.
     next_offer: u64,
@@ -43,6 +46,7 @@ impl<S: StreamOrigin> Origin<S> {
             clearance: Clearance::Exclusive,
             is_running: true,
             has_roster: true,
+            view_delay_ms: 0,
             stores_updates: true,
             next_offer: 0,
         }
@@ -102,6 +106,8 @@ struct Cluster {
     /// The send times of the sealed frames.
     frame_times: Vec<u64>,
     sends_proofs: bool,
+    /// The key streams that viewers have requested without a cursor.
+    follow_requests: Vec<DistributorId>,
 }
 
 fn start_publisher(
@@ -149,6 +155,7 @@ impl Cluster {
             bundles,
             frame_times,
             sends_proofs,
+            follow_requests: Vec::new(),
         };
         cluster.run(1000);
         cluster
@@ -162,6 +169,15 @@ impl Cluster {
     fn restart_publisher(&mut self) {
         self.publisher = self.create_publisher(2);
         self.distributors.iter_mut().for_each(|(_, distributor)| distributor.next_offer = 0);
+    }
+
+    /// Gives viewer 0 a manifest that revokes the distributor at `rank`.
+    fn revoke_distributor(&mut self, rank: usize) {
+        let revoked = vec![self.distributors[rank].1.header.credential.get_unverified().identity.signing];
+        let manifest = Manifest { version: 9, expiry: DISTANT_EXPIRY, revoked, ..Manifest::default() };
+        let (now, mut trust) = (get_now(self.time_ms), self.organization.trust.clone());
+        trust.update_manifest(Signed::new(manifest, &self.organization.identity), now.wall).unwrap();
+        self.viewers[0].receiver.set_trust(now, trust);
     }
 
     fn issue_ticket(&mut self) -> (Delegated<Ticket>, Identity) {
@@ -206,7 +222,7 @@ impl Cluster {
                 distributor.sender.handle_offer(now, offer, now.instant);
             }
             if distributor.has_roster {
-                distributor.sender.handle_view_time(now, view_time);
+                distributor.sender.handle_view_time(now, view_time - Duration::from_millis(distributor.view_delay_ms));
             }
             distributor.step(now, &self.organization.trust, &mut self.viewers);
             while let Some(report) = distributor.sender.poll_report() {
@@ -243,6 +259,7 @@ impl Cluster {
             self.publisher.sender.distributor.handle_signal(now, route.clone(), &signal);
         }
         while let Some((id, request)) = receiver.poll_key_stream_request() {
+            self.follow_requests.extend((request == KeyStreamRequest::Follow(None)).then_some(id));
             let distributor = self.distributors.iter_mut().find(|(other, it)| *other == id && it.is_running);
             if let (Some((_, distributor)), KeyStreamRequest::Signal(signal)) = (distributor, request) {
                 distributor.sender.distributor.handle_signal(now, route.clone(), &signal);
@@ -423,11 +440,7 @@ fn wrong_share_makes_a_viewer_change_its_distributor_and_lose_no_frame() {
 fn viewer_leaves_a_revoked_distributor() {
     let mut cluster = Cluster::new(2);
     cluster.join_viewer();
-    let revoked = vec![cluster.distributors[0].1.header.credential.get_unverified().identity.signing];
-    let manifest = Manifest { version: 9, expiry: DISTANT_EXPIRY, revoked, ..Manifest::default() };
-    let (now, mut trust) = (get_now(cluster.time_ms), cluster.organization.trust.clone());
-    trust.update_manifest(Signed::new(manifest, &cluster.organization.identity), now.wall).unwrap();
-    cluster.viewers[0].receiver.set_trust(now, trust);
+    cluster.revoke_distributor(0);
     cluster.run(1000);
     assert_eq!(cluster.count_sessions(), [0, 1, 0]);
     cluster.assert_gapless(0);
@@ -532,4 +545,78 @@ fn doubtful_frames_before_a_heartbeat_wait_for_a_clock_proof() {
         let has_frame = std::iter::from_fn(|| receiver.poll_event()).any(|it| matches!(it, ReceiverEvent::Frame(_)));
         assert_eq!(has_frame, is_accepted, "delay_ms = {delay_ms}");
     }
+}
+
+#[test]
+fn revocation_of_a_failed_distributor_keeps_the_session_with_the_embedded_one() {
+    let mut cluster = Cluster::new(2);
+    cluster.join_viewer();
+    for rank in 0..2 {
+        cluster.distributors[rank].1.is_running = false;
+        cluster.run(4000);
+    }
+    cluster.revoke_distributor(0);
+    cluster.run(20_000);
+    assert_eq!(cluster.publisher.sender.get_stats().admission_count, 1);
+    cluster.assert_gapless(0);
+}
+
+#[test]
+fn viewer_repeats_its_request_for_a_key_stream_until_the_relay_has_it() {
+    let mut cluster = Cluster::new(2);
+    let (id, distributor) = &mut cluster.distributors[0];
+    let id = *id;
+    distributor.is_running = false;
+    cluster.join_viewer();
+    for (is_stalled, expected_count) in [(true, 2), (false, 0)] {
+        if is_stalled {
+            cluster.viewers[0].receiver.handle_key_stream_stall(id);
+        }
+        cluster.distributors[0].1.is_running = !is_stalled;
+        cluster.follow_requests.clear();
+        cluster.run(12_000);
+        assert_eq!(cluster.follow_requests.iter().filter(|other| **other == id).count(), expected_count);
+    }
+}
+
+/// The embedded distributor releases a share at its draw, under a view that is a round trip old.
+#[test]
+fn views_extend_a_shared_generation_up_to_its_draw_unless_a_holder_is_evicted() {
+    for (is_removed, expected_expiry_ms) in [(false, 2500), (true, 1500)] {
+        let mut cluster = Cluster::new(1);
+        let ticket = cluster.issue_ticket();
+        cluster.add_device(ticket, None);
+        cluster.run(1000);
+        let (id, sender) = (cluster.distributors[0].0, &mut cluster.publisher.sender);
+        let draw_ms = cluster.time_ms + 2000;
+        sender.handle_view_time(get_now(draw_ms), get_now(draw_ms - 1000).instant);
+        sender.advance(get_now(draw_ms));
+        let label = sender.find_offer(get_now(draw_ms), cluster.distributors[0].1.next_offer).unwrap().label;
+        let now = get_now(draw_ms + 1200);
+        sender.handle_report(now, id, DistributorReport::Stored(label));
+        if is_removed {
+            sender.distributor.handle_revocations(now, &[(get_subscriber_id(0), Serial(1))]);
+        }
+        sender.handle_view_time(now, now.instant);
+        let can_seal =
+            |age_ms| sender.seal_frame(get_now(draw_ms + age_ms), create_frame(Track::Audio, false, 0)).is_ok();
+        assert_eq!([1200, expected_expiry_ms - 1, expected_expiry_ms].map(can_seal), [true, true, false]);
+    }
+}
+
+#[test]
+fn viewers_leave_a_distributor_whose_keys_follow_their_frames() {
+    let mut cluster = Cluster::new(3);
+    cluster.join_viewer();
+    for delay_ms in (100..=2400).step_by(100) {
+        cluster.distributors[0].1.view_delay_ms = delay_ms;
+        cluster.run(500);
+        assert!(delay_ms > 1500 || cluster.count_sessions() == [1, 0, 0, 0], "delay_ms = {delay_ms}");
+    }
+    for _ in 0..400 {
+        cluster.run(STEP_MS);
+        assert_eq!(cluster.viewers[0].frame_times.last(), Some(&cluster.time_ms));
+    }
+    assert_eq!(cluster.count_sessions(), [1, 1, 0, 0]);
+    cluster.assert_gapless(0);
 }

@@ -1,6 +1,6 @@
 //! The publisher of one stream.
 
-use blindrelay_client::node::{PublisherConfig, PublisherEvent, PublisherNode, PublisherState};
+use blindrelay_client::node::{PublisherConfig, PublisherEnd, PublisherEvent, PublisherNode, PublisherState};
 use blindrelay_e2ee::HandshakeResult;
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Incarnation, Instant, Now, Outbox};
@@ -33,8 +33,9 @@ impl Publisher {
         let recorder = SenderRecorder::new(SenderInfo { stream: Some(stream), instance });
         let (signer, trust) = (context.deployment.issue_publisher(stream), context.deployment.trust.clone());
         let config = PublisherConfig { signer, trust, audit: Some(recorder.create_log()) };
-        let create_publisher =
-            if context.plan.has_standby(stream) { PublisherNode::new_standby } else { PublisherNode::new };
+        let is_immediate = instance > 0 && context.plan.scenario.simulator.is_restart_immediate;
+        let is_standby = context.plan.has_standby(stream) && !is_immediate;
+        let create_publisher = if is_standby { PublisherNode::new_standby } else { PublisherNode::new };
         let create_node = |now| {
             let mut node = create_publisher(config, now, entropy);
             if context.plan.get_question_time(stream).is_some() {
@@ -103,6 +104,8 @@ impl Client for Publisher {
             match event {
                 PublisherEvent::KeyframeRequested => self.source.request_keyframe(),
                 PublisherEvent::QuestionArrived => self.question_count += u64::from(node.take_question().is_some()),
+                PublisherEvent::State(PublisherState::Ended(PublisherEnd::Superseded))
+                    if shared.context.plan.has_standby(self.stream) => {}
                 PublisherEvent::State(PublisherState::Ended(reason)) => {
                     shared
                         .recorder

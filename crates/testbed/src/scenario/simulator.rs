@@ -21,6 +21,8 @@ pub struct Simulator {
     pub max_wall_step_s: u32,
     /// Whether a killed roster node also loses the writes that it has not synced.
     pub is_kill_power_loss: bool,
+    /// Whether a restarted publisher replaces its standby at once, and exits when it is superseded, as `publish` does.
+    pub is_restart_immediate: bool,
     /// Hostile relays.
     pub control_faults: Vec<ControlFaultPeriod>,
     /// Second instances of key distributors.

@@ -13,6 +13,8 @@ use crate::report::{Report, TimelineEntry};
 const FIRST_DISTRIBUTOR_SEED: u64 = 1_000_000_000_000;
 /// The schedules from this seed on draw zones and renditions, and have distributors in half of the cases.
 const FIRST_ZONE_SEED: u64 = 2_000_000_000_000;
+/// The schedules from this seed on also draw a standby, restarts during its takeover, and long round trips.
+const FIRST_STANDBY_SEED: u64 = 3_000_000_000_000;
 /// Faults start within this range of seconds. It is short, so that they overlap.
 const FAULT_START_RANGE: std::ops::Range<f64> = 2.0..14.0;
 /// Every client must play again this long after the last fault has ended.
@@ -135,6 +137,29 @@ impl Builder {
             let removal_s = self.draw_seconds(at_s - 0.5..at_s + 1.0);
             self.add_event(removal_s, "remove", "broadcast = \"b\"", None);
         }
+    }
+
+    /// Restarts the publisher at about the time at which its standby registers, after 1 s of silence. Both go live only
+    /// if the restarted one is the more distant, so that it misses the standby's write.
+    fn add_concurrent_start(&mut self) {
+        let (at_s, duration_s) = (self.draw_seconds(FAULT_START_RANGE), self.draw_seconds(0.05..0.35));
+        self.add_event(at_s, "set_link", "target = \"publisher:b\", link = \"distant\"", Some(4.0));
+        self.add_event(at_s, "kill", "target = \"publisher:b\"", Some(duration_s));
+    }
+
+    /// Raises the round trip of the publisher or of a distributor to up to 2 s, with a removal. Returns the link's table.
+    fn add_long_queue(&mut self) -> String {
+        let target = match self.distributor_count > 0 && self.generator.random_bool(0.5) {
+            true => "distributor:random",
+            false => "publisher:b",
+        };
+        let (at_s, duration_s) = (self.draw_seconds(2.0..8.0), self.draw_seconds(8.0..16.0));
+        let rtt_ms = self.generator.random_range(8..=20) * 100;
+        let keys = format!("target = \"{target}\", link = \"queue\"");
+        self.add_event(at_s, "set_link", &keys, Some(duration_s));
+        let removal_s = self.draw_seconds(at_s..at_s + duration_s);
+        self.add_event(removal_s, "remove", "broadcast = \"b\"", None);
+        format!("\n[link.queue]\nrtt_ms = {rtt_ms}\n")
     }
 
     fn add_churn(&mut self) {
@@ -271,7 +296,16 @@ pub fn generate_schedule(seed: u64) -> String {
     let mut damaged_disk_count = 0;
     (0..builder.generator.random_range(1..=6)).for_each(|_| builder.add_fault(&mut damaged_disk_count));
     (0..builder.generator.random_range(1..=4)).for_each(|_| builder.add_churn());
-    let simulator = builder.draw_simulator_table();
+    let has_standby = seed >= FIRST_STANDBY_SEED && builder.generator.random_bool(0.7);
+    if has_standby {
+        (0..builder.generator.random_range(0..=3)).for_each(|_| builder.add_concurrent_start());
+    }
+    let has_queue = seed >= FIRST_STANDBY_SEED && builder.generator.random_bool(0.6);
+    let queue_link = if has_queue { builder.add_long_queue() } else { String::new() };
+    let distant_link = if has_standby { "\n[link.distant]\nrtt_ms = 300\n" } else { "" };
+    let [restart_key, standby_key] =
+        if has_standby { ["is_restart_immediate = true\n", "standby = true\n"] } else { [""; 2] };
+    let simulator = builder.draw_simulator_table() + restart_key;
     let duration_s = (builder.last_end_s + RECOVERY_S + FINAL_S).ceil();
     let video_kbps = builder.draw_video_kbps();
     let narrow_kbps = 20 + video_kbps / 3;
@@ -302,7 +336,7 @@ relay_thread_count = {relay_thread_count}
 audio_kbps = 24
 {video_keys}
 
-{links}
+{links}{queue_link}{distant_link}
 [link.bad]
 loss_percent = {bad_loss_percent}
 rtt_ms = {bad_rtt_ms}
@@ -330,7 +364,7 @@ media = "m"
 viewer_count = {viewer_count}
 ramp_s = 1
 earlier_removal_count = {earlier_removal_count}
-{calls}"#,
+{standby_key}{calls}"#,
         events = builder.events,
     )
 }

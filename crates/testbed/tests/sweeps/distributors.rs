@@ -284,18 +284,50 @@ fn standby_replaces_a_publisher_whose_round_trip_leaves_gaps_between_generations
 }
 
 #[test]
-fn viewers_leave_a_distributor_whose_keys_follow_their_frames() {
+fn viewers_lose_no_frame_behind_slow_distributors() {
     for rtt_ms in [1300, 2000] {
         let events = create_growing_queue("distributor:all", rtt_ms);
-        // With only slow distributors the viewers stay, and their frames wait.
-        let bounds = "[expect]\n'viewers.all.delivered_percent' = { min = 99.9 }\n";
+        let bounds = "[expect]\n'viewers.all.delivered_percent' = { min = 99.9 }";
         assert_broadcast_passes("distributor_count = 1", "viewer_count = 10", &format!("{events}{bounds}"));
+    }
+}
+
+/// The viewers need the roster to join another distributor, and the publisher seals for 2.5 s without it.
+fn assert_keys_outlast_a_roster_outage_during_a_failover(outage_s: u32) {
+    for start_ms in (5600..7000).step_by(200) {
+        let at_s = f64::from(start_ms) / 1000.0;
+        let events = format!(
+            "event = [{{ at_s = 5, action = 'kill', target = 'distributor:random' }},\n\
+                      {{ at_s = {at_s:?}, action = 'partition', target = 'roster:all', duration_s = {outage_s} }}]"
+        );
+        let scenario = create_broadcast("distributor_count = 2", "viewer_count = 6", &events);
+        assert_no_frame_lacks_its_key(&scenario);
+    }
+}
+
+#[test]
+fn frames_get_their_key_after_a_short_roster_outage_during_a_failover() {
+    assert_keys_outlast_a_roster_outage_during_a_failover(7);
+}
+
+/// A known issue: the frames are stale before any distributor can admit their viewers.
+#[test]
+#[should_panic(expected = "frames lacked their key")]
+fn frames_get_their_key_after_a_long_roster_outage_during_a_failover() {
+    assert_keys_outlast_a_roster_outage_during_a_failover(13);
+}
+
+/// The restarted publisher is so distant that it reserves the number under which the standby goes live.
+#[test]
+fn viewers_play_after_a_restart_during_the_takeover_of_a_standby() {
+    for duration_s in [0.1, 0.2] {
         assert_broadcast_passes(
             "distributor_count = 2",
-            "viewer_count = 10, removals_per_s = 0.1",
+            "viewer_count = 4, standby = true",
             &format!(
-                "link.slow = {{ rtt_ms = {rtt_ms} }}\n\
-                 event = [{{ at_s = 0, action = 'set_link', target = 'distributor:random', link = 'slow' }}]\n{bounds}"
+                "simulator.is_restart_immediate = true\nlink.distant = {{ rtt_ms = 300 }}\n\
+                 event = [{{ at_s = 0, action = 'set_link', target = 'publisher:b', link = 'distant' }},\n\
+                          {{ at_s = 3.5, action = 'kill', target = 'publisher:b', duration_s = {duration_s} }}]"
             ),
         );
     }

@@ -59,6 +59,10 @@ pub struct Network {
     cut_paths: Vec<[u16; 2]>,
     /// Gets the secrets of the distributors that start later.
     pub distributor_log: Option<Arc<dyn KeyLog>>,
+    /// How far the wall clocks of the distributors are behind.
+    pub distributor_clock_lag_s: u64,
+    /// Whether the embedded distributor computes handshakes.
+    pub runs_publisher_jobs: bool,
     publisher_port: u16,
     relays: Vec<RelayNode>,
     distributors: Vec<DistributorNode>,
@@ -106,6 +110,8 @@ impl Network {
             questions: Some(Vec::new()),
             cut_paths: Vec::new(),
             distributor_log: None,
+            runs_publisher_jobs: true,
+            distributor_clock_lag_s: 0,
             publisher_port: FIRST_PUBLISHER_PORT,
             relays,
             distributors: Vec::new(),
@@ -259,7 +265,9 @@ impl Network {
         if disk.start_write(self.now, roster) {
             disk.finish_write(self.now, roster);
         }
-        while let Some(job) = self.publisher.poll_job() {
+        while self.runs_publisher_jobs
+            && let Some(job) = self.publisher.poll_job()
+        {
             self.publisher.handle_job_result(self.now, job.run());
         }
         if let Some(questions) = &mut self.questions {
@@ -287,11 +295,14 @@ impl Network {
         nodes.retain(|(port, _)| self.stopped_viewer.is_none_or(|index| *port != FIRST_VIEWER_PORT + index as u16));
         let mut arrivals = std::mem::take(&mut self.in_flight);
         for (port, node) in nodes {
+            let is_distributor = (FIRST_DISTRIBUTOR_PORT..FIRST_PUBLISHER_PORT).contains(&port);
+            let lag_s = if is_distributor { self.distributor_clock_lag_s } else { 0 };
+            let now = Now { wall: UnixTime(self.now.wall.0 - lag_s), ..self.now };
             for (source, mut datagram) in arrivals.remove(&port).unwrap_or_default() {
-                node.handle_datagram(self.now, get_address(source), &mut datagram);
+                node.handle_datagram(now, get_address(source), &mut datagram);
             }
             let mut outbox = Outbox::default();
-            node.advance(self.now, &mut outbox);
+            node.advance(now, &mut outbox);
             for transmit in outbox.iter() {
                 let ports = [port, transmit.destination.port()];
                 if self.cut_paths.iter().any(|path| ports.iter().all(|port| path.contains(port))) {

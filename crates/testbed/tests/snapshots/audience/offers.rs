@@ -42,3 +42,22 @@ fn revoked_distributor_gets_no_share_after_3_s() {
     };
     assert_eq!(count_late_shares(revoke_unnoticed), 0);
 }
+
+/// Each distributor starts a key stream, learns of its earlier run's higher one, and starts another.
+#[test]
+fn distributors_that_restart_with_an_earlier_clock_keep_the_offered_shares() {
+    for (distributor_count, offset_ms) in
+        [1, 2].into_iter().flat_map(|count| (0..500).step_by(50).map(move |ms| (count, ms)))
+    {
+        let mut network = Network::start_with_questions(distributor_count, 4);
+        network.run_for_ms(offset_ms);
+        (network.distributor_clock_lag_s, network.runs_publisher_jobs) = (60, false);
+        network.restart_distributors();
+        network.run_for(15);
+        assert_eq!(network.get_distributor_status().1.get("key_stream_superseded"), 1);
+        for viewer in &network.viewers {
+            let lost_count = viewer.node.counters().get("frame_without_key");
+            assert_eq!(lost_count, 0, "distributor_count = {distributor_count}, offset_ms = {offset_ms}");
+        }
+    }
+}
