@@ -11,6 +11,9 @@ Each was reproduced on virtual time before its fix.
 | Frames lacked their key if the roster failed while viewers left a dead distributor | The next admission needs the roster, and frames waited for only 5 s | With distributors they wait for the freshness window. A grant has at least the newest 15 shares, which is its usual size, but reaches further back after an outage | `frames_get_their_key_after_a_short_roster_outage_during_a_failover` |
 | A viewer had no frames for 24 s at an overloaded relay | The relay shed a key stream, whose followers get no refusal | It sheds none that has followers | `worker_sheds_no_key_stream_that_a_viewer_follows` |
 
+The longer wait alone left one viewer of that schedule with 71 stale frames: a share comes without a timestamp, so the bound on their age had loosened meanwhile.
+A viewer now asks for a clock proof 2 s before that would happen (`frames_that_wait_long_for_their_key_do_not_count_as_stale`).
+
 The first test passed without its fix until the embedded distributor was stopped, because that usually supplies the missing keys sooner.
 
 ## Open: a long roster outage during a failover

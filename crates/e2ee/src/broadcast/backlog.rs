@@ -121,6 +121,11 @@ impl Backlog {
         self.bundles.front().map(|bundle| bundle.arrived_at)
     }
 
+    /// Returns the first waiting bundle, if it arrived before `time`.
+    pub fn get_first_bundle_before(&self, time: Instant) -> Option<Bundle<'_>> {
+        Bundle::decode(&self.bundles.front().filter(|waiting| waiting.arrived_at < time)?.bytes).ok()
+    }
+
     /// Returns the newest waiting bundle that has a keyframe.
     pub fn find_newest_keyframe(&self) -> Option<Bundle<'_>> {
         self.bundles.iter().filter_map(|waiting| Bundle::decode(&waiting.bytes).ok()).rfind(Bundle::has_keyframe)

@@ -31,6 +31,8 @@ const CHALLENGE_AGE_RANGE_MS: Range<u64> = 4000..6500;
 const MAX_CHALLENGE_INTERVAL: Duration = Duration::from_secs(50);
 /// How long frames wait for a tighter anchor. It covers the round trip to the publisher, and delays fresher frames.
 const ANCHOR_TIMEOUT: Duration = Duration::from_millis(800);
+/// A frame that waits for its key causes a clock request this long before only the loosening of its bound makes it stale.
+const CLOCK_REQUEST_LEAD: Duration = Duration::from_secs(2);
 
 /// What exists once the viewer has a key, and the publisher's answer to a request of its own (I7).
 struct Reader {
@@ -402,10 +404,23 @@ impl Subscription {
             }
         }
         self.backlog.enforce_limits(now, self.get_max_key_wait(), &mut context.output.counters);
+        self.request_clock_for_backlog(now);
         self.has_ended |= bundle.is_final();
         self.report_final_gap(context);
         // A relay that withholds the answer must not seem to make progress.
         if self.awaits_clock() && !bundle.is_final() { Err(BundleError::Stale) } else { Ok(()) }
+    }
+
+    /// Keeps the bound tight for the frames that wait for a share, which comes without the publisher's timestamp.
+    fn request_clock_for_backlog(&mut self, now: Instant) {
+        if let Some(Reader { keys, request_delay, .. }) = &mut self.reader
+            && self.header.get_distribution().is_some()
+            && let Some(bundle) = self.backlog.get_first_bundle_before(now - ANCHOR_TIMEOUT)
+            && keys.opener.has_doubtful_frame(now + CLOCK_REQUEST_LEAD, &bundle, *request_delay)
+            && keys.opener.anchor.try_challenge(now)
+        {
+            self.clock_requests.start_requests();
+        }
     }
 
     fn awaits_clock(&self) -> bool {

@@ -620,3 +620,16 @@ fn viewers_leave_a_distributor_whose_keys_follow_their_frames() {
     assert_eq!(cluster.count_sessions(), [1, 1, 0, 0]);
     cluster.assert_gapless(0);
 }
+
+/// The bound on the age of frames has loosened to almost 4 s before the wait.
+#[test]
+fn frames_that_wait_long_for_their_key_do_not_count_as_stale() {
+    let mut cluster = Cluster::new(1);
+    cluster.join_viewer();
+    cluster.run(20_000);
+    (cluster.distributors[0].1.has_roster, cluster.publisher.clearance) = (false, Clearance::Pending);
+    cluster.run(9500);
+    cluster.distributors[0].1.has_roster = true;
+    cluster.run(1000);
+    cluster.assert_gapless(0);
+}
