@@ -284,7 +284,9 @@ fn dead_sessions_do_not_keep_a_returning_device_out() {
     (broadcast.viewers[laptop].has_crashed, broadcast.viewers[laptop].receives_signals) = (false, true);
     broadcast.run(2000);
     assert_eq!(broadcast.viewers[laptop].refusal, None);
-    assert_eq!(broadcast.viewers[laptop].frames.last(), broadcast.viewers[tablet].frames.last());
+    // A frame's expiry depends on each viewer's bound on its age.
+    let get_last_frame = |index: usize| broadcast.viewers[index].frames.last().map(|it| (&it.frame, it.position));
+    assert_eq!(get_last_frame(laptop), get_last_frame(tablet));
     [tablet, phone].into_iter().for_each(|index| broadcast.assert_gapless(index));
 }
 
