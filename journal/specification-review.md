@@ -35,7 +35,7 @@ These have no effect that I could construct with a browser, and no test:
 - After the handoff, a 1-RTT packet that follows a Handshake packet in one datagram is dropped (12.2). The link repairs that loss.
 - `STOP_SENDING`, `ACK_FREQUENCY`, flow control and the end of the client's control stream are ignored. The request is not parsed, so any path and origin gets a session, which grants nothing.
 - The previous key of the client's packets is kept until the next update, and not for three probe timeouts (RFC 9001, 6.5).
-- A TLS connection with `acme-tls/1` stays open after its handshake until the authority closes it (RFC 8737, 4). After a failed order, the client waits by its own backoff and not by `Retry-After`.
+- A TLS connection with `acme-tls/1` stays open after its handshake until the authority closes it (RFC 8737, 4).
 
 ## What agrees
 
@@ -47,6 +47,6 @@ These have no effect that I could construct with a browser, and no test:
 | Ends | The idle timeout, the closing state and its rate, and silence after the client's close |
 | WebTransport | The settings, the prefix of a datagram, no datagram before the client's first, and the end of the session's stream. The settings equal those with which others ran Safari 26.6.2 (`hyperium/h3`, issue 347). We still tested no Safari |
 | WebCodecs | Every frame and audio buffer is closed, a keyframe follows each configuration, Annex B needs no description, sizes are even, and the queues are bounded |
-| ACME | The order's states, the library's retry of a bad nonce, the critical extension and the single name of the challenge's certificate, a separate key for the certificate, and at most five failed validations an hour within one process |
+| ACME | The order's states, the library's retry of a bad nonce, the critical extension and the single name of the challenge's certificate, a separate key for the certificate, and at most five failed validations an hour |
 | RFC 8452 | Key derivation, POLYVAL with its length block, the cleared and the set top bit, a counter that wraps at 32 bits, the limits of length, a comparison in constant time, erased plaintext after a failure, and the masks of each partial load and store |
 | [The shared digest](shared-digest-cipher.md) | The code equals the construction. The bounds of 2⁻⁵⁶ and 2⁻⁵⁰ follow from 2³² datagrams, which the link enforces. The keys are disjoint, and the packet type separates the nonces |

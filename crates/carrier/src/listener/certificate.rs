@@ -3,6 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, PoisonError, RwLock};
+use std::time::Duration;
 
 use blindrelay_proto::UnixTime;
 use rustls::crypto::aws_lc_rs::default_provider;
@@ -40,7 +41,7 @@ pub enum CertificateError {
     OutsideValidity(PathBuf),
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct LoadedCertificate {
     key: Arc<CertifiedKey>,
     validity: Validity,
@@ -52,6 +53,8 @@ pub struct Certificate {
     chain_path: PathBuf,
     key_path: PathBuf,
     loaded: RwLock<Option<LoadedCertificate>>,
+    /// Takes the place of the files' contents.
+    unstored: RwLock<Option<LoadedCertificate>>,
     /// Is presented to an authority that validates the name.
     challenge: RwLock<Option<Arc<CertifiedKey>>>,
 }
@@ -59,19 +62,31 @@ pub struct Certificate {
 impl Certificate {
     /// Reads two PEM files, which may be the same file.
     pub fn load(chain_path: &Path, key_path: &Path) -> Result<Self, CertificateError> {
-        let loaded = RwLock::new(Some(read_certificate(chain_path, key_path)?));
-        Ok(Self {
-            chain_path: chain_path.to_owned(),
-            key_path: key_path.to_owned(),
-            loaded,
-            challenge: RwLock::default(),
-        })
+        Ok(Self::new(chain_path, key_path, Some(read_certificate(chain_path, key_path, read_pem_file)?)))
     }
 
     /// Like [`load`](Self::load) for one file, which need not be valid yet. Until it is, handshakes fail.
     pub fn load_optional(path: &Path) -> Self {
-        let loaded = RwLock::new(read_certificate(path, path).ok());
-        Self { chain_path: path.to_owned(), key_path: path.to_owned(), loaded, challenge: RwLock::default() }
+        Self::new(path, path, read_certificate(path, path, read_pem_file).ok())
+    }
+
+    fn new(chain_path: &Path, key_path: &Path, loaded: Option<LoadedCertificate>) -> Self {
+        let (chain_path, key_path, loaded) = (chain_path.to_owned(), key_path.to_owned(), RwLock::new(loaded));
+        Self { chain_path, key_path, loaded, unstored: RwLock::default(), challenge: RwLock::default() }
+    }
+
+    /// Makes reloads use the chain and key in `pem` until [`clear_unstored`](Self::clear_unstored). Returns the length of
+    /// its validity.
+    pub fn set_unstored(&self, pem: &[u8]) -> Result<Duration, CertificateError> {
+        let new = read_certificate(&self.chain_path, &self.key_path, |_| Ok(Zeroizing::new(pem.to_vec())))?;
+        let length_s = new.validity.not_after.timestamp().abs_diff(new.validity.not_before.timestamp());
+        *self.unstored.write().unwrap_or_else(PoisonError::into_inner) = Some(new);
+        Ok(Duration::from_secs(length_s))
+    }
+
+    /// Makes reloads use the files again.
+    pub fn clear_unstored(&self) {
+        *self.unstored.write().unwrap_or_else(PoisonError::into_inner) = None;
     }
 
     /// Sets the answer to a TLS-ALPN-01 challenge (RFC 8737).
@@ -92,7 +107,10 @@ impl Certificate {
 
     /// Reads the files again, and returns whether the chain has changed. After an error the previous one stays in use.
     pub fn reload_files(&self) -> Result<bool, CertificateError> {
-        let new = read_certificate(&self.chain_path, &self.key_path)?;
+        // The guard keeps a reload of the old files from overtaking `set_unstored`.
+        let unstored = self.unstored.read().unwrap_or_else(PoisonError::into_inner);
+        let new =
+            unstored.clone().map_or_else(|| read_certificate(&self.chain_path, &self.key_path, read_pem_file), Ok)?;
         let mut loaded = self.loaded.write().unwrap_or_else(PoisonError::into_inner);
         if loaded.as_ref().is_some_and(|loaded| loaded.validity.is_valid()) && !new.validity.is_valid() {
             return Err(CertificateError::OutsideValidity(self.chain_path.clone()));
@@ -117,9 +135,13 @@ impl ResolvesServerCert for Certificate {
     }
 }
 
-fn read_certificate(chain_path: &Path, key_path: &Path) -> Result<LoadedCertificate, CertificateError> {
+fn read_certificate(
+    chain_path: &Path,
+    key_path: &Path,
+    read_file: impl Fn(&Path) -> Result<Zeroizing<Vec<u8>>, CertificateError>,
+) -> Result<LoadedCertificate, CertificateError> {
     let invalid_chain = || CertificateError::InvalidChain(chain_path.to_owned());
-    let chain = CertificateDer::pem_slice_iter(&read_pem_file(chain_path)?).collect::<Result<Vec<_>, _>>();
+    let chain = CertificateDer::pem_slice_iter(&read_file(chain_path)?).collect::<Result<Vec<_>, _>>();
     let chain = chain.map_err(|_| invalid_chain())?;
     let (_, leaf) =
         x509_parser::parse_x509_certificate(chain.first().ok_or_else(invalid_chain)?).map_err(|_| invalid_chain())?;
@@ -127,7 +149,7 @@ fn read_certificate(chain_path: &Path, key_path: &Path) -> Result<LoadedCertific
         return Err(CertificateError::UnsupportedVersion(chain_path.to_owned()));
     }
     let validity = leaf.validity().clone();
-    let key = PrivateKeyDer::from_pem_slice(&read_pem_file(key_path)?)
+    let key = PrivateKeyDer::from_pem_slice(&read_file(key_path)?)
         .map_err(|_| CertificateError::InvalidKey(key_path.to_owned()))?;
     let key = CertifiedKey::from_der(chain, key, &default_provider())
         .map_err(|cause| CertificateError::Mismatch(key_path.to_owned(), cause))?;

@@ -9,7 +9,8 @@ const NAME: &str = "relay-1.example.net";
 /// An authority that resolves every name to 127.0.0.1.
 struct Authority {
     workspace: Workspace,
-    _processes: [Process; 2],
+    _resolver: Process,
+    pebble: Process,
     /// The ports of the directory, of Pebble's management, of DNS and of its management.
     ports: [Port; 4],
 }
@@ -17,7 +18,7 @@ struct Authority {
 impl Authority {
     /// It validates names on `validation_port`, and its certificates last for `validity_s`.
     fn start(validation_port: u16, validity_s: u64) -> Option<Self> {
-        if is_tool_missing("pebble") || is_tool_missing("curl") {
+        if is_tool_missing("pebble") || is_tool_missing("curl") || is_tool_missing("python3") {
             return None;
         }
         let (workspace, ports) = (Workspace::new(), [(); 4].map(|()| Port::reserve()));
@@ -38,13 +39,30 @@ impl Authority {
         let fetch_root = format!("--noproxy * --cacert tls.pem --output root.pem https://{management}/roots/0");
         let is_open = |port: &Port| std::net::TcpStream::connect(("127.0.0.1", port.number)).is_ok();
         wait_until(|| ports.iter().all(is_open) && run_curl(&workspace, &fetch_root), || pebble.get_stdout_text());
-        Some(Self { workspace, _processes: [resolver, pebble], ports })
+        Some(Self { workspace, _resolver: resolver, pebble, ports })
     }
 
     fn spawn_server(&self, workspace: &Workspace, arguments: &str) -> Process {
-        let flags = format!("--json --acme {NAME} --acme-directory https://127.0.0.1:{}/dir", self.ports[0].number);
+        self.spawn_server_at(workspace, arguments, &self.ports[0])
+    }
+
+    fn spawn_server_at(&self, workspace: &Workspace, arguments: &str, directory_port: &Port) -> Process {
+        let flags = format!("--json --acme {NAME} --acme-directory https://127.0.0.1:{}/dir", directory_port.number);
         let mut command = workspace.create_command(BINARY, &format!("{arguments} {flags}"));
         Process::spawn(command.env("SSL_CERT_FILE", self.workspace.get_path("tls.pem")))
+    }
+
+    /// Starts a proxy on `port` that answers the first request for `path_prefix` with 429 and `retry_after_s`.
+    fn start_proxy(&self, port: &Port, path_prefix: &str, retry_after_s: u64) -> Process {
+        self.workspace.write_file("proxy.py", include_str!("acme_proxy.py"));
+        let arguments = format!("proxy.py {} {} {path_prefix} {retry_after_s}", port.number, self.ports[0].number);
+        let proxy = Process::spawn(&mut self.workspace.create_command("python3", &arguments));
+        proxy.wait_for_stderr("listening");
+        proxy
+    }
+
+    fn count_issuances(&self) -> usize {
+        self.pebble.get_stdout_text().matches("Issued certificate serial").count()
     }
 
     /// Returns whether the server on `port` completes a handshake with a valid certificate of this authority.
@@ -116,4 +134,50 @@ fn relay_whose_name_cannot_be_validated_says_why_and_serves_native_clients() {
     cluster.roster[0].start_process("");
     let _publisher = cluster.start_publisher("");
     cluster.start_viewer("ada", "").wait_for_frames();
+}
+
+fn format_gateway_arguments([port, metrics_port, ..]: &[Port; 3]) -> String {
+    format!("gateway --listen 127.0.0.1:{} --metrics 127.0.0.1:{}", port.number, metrics_port.number)
+}
+
+#[test]
+fn certificate_that_cannot_be_stored_is_served_and_stored_later() {
+    let (workspace, ports) = (Workspace::new(), [(); 3].map(|()| Port::reserve()));
+    let Some(authority) = Authority::start(ports[0].number, 90 * 86_400) else { return };
+    let arguments = format_gateway_arguments(&ports);
+    authority.spawn_server(&workspace, &arguments).wait_for_stderr("obtained a certificate");
+    let directory = workspace.get_path("acme").read_dir().unwrap().next().unwrap().unwrap().path();
+    let path = directory.join(format!("{NAME}.pem"));
+    // No file can be renamed onto a directory.
+    std::fs::remove_file(&path).unwrap();
+    std::fs::create_dir(&path).unwrap();
+    let gateway = authority.spawn_server(&workspace, &arguments);
+    gateway.wait_for_stderr("obtained a certificate");
+    assert!(authority.has_valid_certificate(ports[0].number));
+
+    std::fs::rename(workspace.get_path("acme"), workspace.get_path("deleted")).unwrap();
+    wait_until(|| path.is_file(), || gateway.get_stderr());
+    assert_eq!(authority.count_issuances(), 2);
+}
+
+#[test]
+fn failed_download_is_repeated_without_another_issuance() {
+    let (workspace, ports) = (Workspace::new(), [(); 3].map(|()| Port::reserve()));
+    let Some(authority) = Authority::start(ports[0].number, 90 * 86_400) else { return };
+    let _proxy = authority.start_proxy(&ports[2], "/certZ/", 1);
+    let gateway = authority.spawn_server_at(&workspace, &format_gateway_arguments(&ports), &ports[2]);
+    gateway.wait_for_stderr("cannot obtain a certificate");
+    gateway.wait_for_stderr("obtained a certificate");
+    assert_eq!(authority.count_issuances(), 1);
+}
+
+#[test]
+fn delay_that_the_authority_requests_outlasts_a_restart() {
+    let (workspace, ports) = (Workspace::new(), [(); 3].map(|()| Port::reserve()));
+    let Some(authority) = Authority::start(ports[0].number, 90 * 86_400) else { return };
+    let _proxy = authority.start_proxy(&ports[2], "/order-plz", 7200);
+    for expected in ["\"retry_delay_s\":7200", "the next order waits"] {
+        authority.spawn_server_at(&workspace, &format_gateway_arguments(&ports), &ports[2]).wait_for_stderr(expected);
+    }
+    assert_eq!(authority.count_issuances(), 0);
 }

@@ -1,8 +1,11 @@
 //! Obtains and renews a certificate by ACME (RFC 8555). The challenge is TLS-ALPN-01 (RFC 8737), which needs no further port.
 
+mod http_client;
+mod schedule;
+
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, bail};
 use blindrelay_carrier::listener::Certificate;
@@ -12,7 +15,7 @@ use blindrelay_proto::id::hash_parts;
 use clap::Args;
 use data_encoding::HEXLOWER;
 use instant_acme::{
-    Account, AuthorizationStatus, ChallengeType, Identifier, LetsEncrypt, NewOrder, OrderStatus, RetryPolicy,
+    Account, AuthorizationStatus, ChallengeType, Identifier, LetsEncrypt, NewOrder, Order, OrderStatus, RetryPolicy,
 };
 use rcgen::{CertificateParams, CustomExtension, DistinguishedName, KeyPair, PKCS_ECDSA_P256_SHA256};
 use rustls::crypto::aws_lc_rs::default_provider;
@@ -22,6 +25,8 @@ use tracing::{info, warn};
 use url::{Host, Url};
 use zeroize::Zeroizing;
 
+use self::http_client::{RetryAfter, create_http_client};
+use self::schedule::Schedule;
 use crate::context::block_on;
 use crate::expiry::format_time;
 
@@ -29,9 +34,8 @@ const STORE_DIRECTORY: &str = "acme";
 /// The clock is read this often, because the host may have been suspended, or its clock set.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const ORDER_TIMEOUT: Duration = Duration::from_secs(180);
-/// The delay after a failure grows fourfold between these. Let's Encrypt allows five failed validations an hour.
-const MIN_RETRY_DELAY: Duration = Duration::from_secs(15);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(3600);
+/// The least time between two issuances, unless that exceeds half of the validity. Let's Encrypt allows five a week.
+const ISSUANCE_INTERVAL: Duration = Duration::from_secs(36 * 3600);
 
 #[derive(Args)]
 pub struct AcmeOptions {
@@ -60,7 +64,21 @@ pub struct AcmeClient {
     directory_url: Url,
     /// Each authority has its own files, so a test authority's certificate is not kept after a change.
     store_directory: PathBuf,
+    retry_after: RetryAfter,
     pub certificate: Arc<Certificate>,
+}
+
+/// An order whose name is validated. The authority may have issued its certificate, so it outlasts a failure.
+struct ValidatedOrder {
+    order: Order,
+    key: KeyPair,
+    validated_at: Instant,
+}
+
+/// A certificate that is in use, and not on the disk yet.
+struct UnstoredCertificate {
+    pem: Zeroizing<String>,
+    has_failed: bool,
 }
 
 impl AcmeOptions {
@@ -76,7 +94,8 @@ impl AcmeOptions {
         let store_directory = Path::new(STORE_DIRECTORY).join(HEXLOWER.encode(&digest[..4]));
         std::fs::create_dir_all(&store_directory).with_context(|| format!("cannot create {store_directory:?}"))?;
         let certificate = Arc::new(Certificate::load_optional(&store_directory.join(format!("{name}.pem"))));
-        Ok(Some(AcmeClient { name, directory_url: self.acme_directory.clone(), store_directory, certificate }))
+        let (directory_url, retry_after) = (self.acme_directory.clone(), RetryAfter::default());
+        Ok(Some(AcmeClient { name, directory_url, store_directory, retry_after, certificate }))
     }
 }
 
@@ -87,29 +106,97 @@ impl AcmeClient {
         Ok(std::thread::Builder::new().name("blindrelay-acme".into()).spawn(run_thread).map(drop)?)
     }
 
+    fn get_path(&self, extension: &str) -> PathBuf {
+        self.store_directory.join(format!("{}.{extension}", self.name))
+    }
+
     async fn run_renewals(&self) -> Result<()> {
-        let mut retry_delay = MIN_RETRY_DELAY;
+        let mut schedule = Schedule::load(self.get_path("schedule"), self.certificate.get_expiry().0 > 0);
+        let (mut order, mut unstored) = (None, None);
+        if self.certificate.is_renewal_due(get_now().wall) && !schedule.is_due(get_now().wall) {
+            let (time, path) = (format_time(schedule.get_next_time()), self.get_path("schedule"));
+            warn!(name = self.name, time, ?path, "the next order waits; to order at once, delete the file and restart");
+        }
         loop {
-            if self.certificate.is_renewal_due(get_now().wall) {
-                let result = tokio::time::timeout(ORDER_TIMEOUT, self.renew_certificate()).await;
-                self.certificate.set_challenge(None);
-                if let Err(error) = result.context("the authority has not finished in time").flatten() {
-                    let (error, retry_delay_s) = (format!("{error:#}"), retry_delay.as_secs());
-                    warn!(name = self.name, error, retry_delay_s, "cannot obtain a certificate");
-                    tokio::time::sleep(retry_delay).await;
-                    retry_delay = MAX_RETRY_DELAY.min(retry_delay * 4);
-                    continue;
-                }
-                info!(name = self.name, expiry = format_time(self.certificate.get_expiry()), "obtained a certificate");
-                retry_delay = MIN_RETRY_DELAY;
+            if self.certificate.is_renewal_due(get_now().wall) && schedule.is_due(get_now().wall) {
+                unstored = self.attempt_renewal(&mut schedule, &mut order).await.or(unstored);
             }
+            unstored = unstored.and_then(|certificate| self.store_certificate(certificate).err());
             tokio::time::sleep(CHECK_INTERVAL).await;
         }
     }
 
-    async fn renew_certificate(&self) -> Result<()> {
-        // A full disk must not use up the authority's limit of certificates.
-        let mut file = StagedFile::new(&self.store_directory.join(format!("{}.pem", self.name)))?;
+    async fn attempt_renewal(
+        &self,
+        schedule: &mut Schedule,
+        order: &mut Option<ValidatedOrder>,
+    ) -> Option<UnstoredCertificate> {
+        schedule.record_attempt(get_now().wall);
+        let result = tokio::time::timeout(ORDER_TIMEOUT, self.obtain_certificate(order)).await;
+        self.certificate.set_challenge(None);
+        let requested_delay = self.retry_after.take_delay();
+        let (pem, validity) = match result.context("the authority has not finished in time").flatten() {
+            Ok(result) => result,
+            Err(error) => {
+                let retry_delay_s = schedule.record_failure(get_now().wall, requested_delay).as_secs();
+                warn!(name = self.name, error = format!("{error:#}"), retry_delay_s, "cannot obtain a certificate");
+                return None;
+            }
+        };
+        schedule.record_issuance(get_now().wall, ISSUANCE_INTERVAL.min(validity / 2));
+        // The log's reader may restart the process at once.
+        let unstored = self.store_certificate(UnstoredCertificate { pem, has_failed: false }).err();
+        if self.certificate.reload_files().is_err() || self.certificate.is_renewal_due(get_now().wall) {
+            warn!(name = self.name, "the new certificate is not valid yet, or already due; check this host's clock");
+        } else {
+            info!(name = self.name, expiry = format_time(self.certificate.get_expiry()), "obtained a certificate");
+        }
+        unstored
+    }
+
+    /// Returns `certificate` if it cannot be written.
+    fn store_certificate(&self, certificate: UnstoredCertificate) -> Result<(), UnstoredCertificate> {
+        let path = self.get_path("pem");
+        if let Err(error) = stage_file(&path, &certificate.pem).and_then(|file| Ok(file.replace()?)) {
+            if !certificate.has_failed {
+                warn!(error = format!("{error:#}"), "the new certificate is only in memory until it can be stored");
+            }
+            return Err(UnstoredCertificate { has_failed: true, ..certificate });
+        }
+        self.certificate.clear_unstored();
+        Ok(())
+    }
+
+    /// Continues `pending` or a new order. Returns the chain and key, which the next reload uses, and their validity.
+    async fn obtain_certificate(&self, pending: &mut Option<ValidatedOrder>) -> Result<(Zeroizing<String>, Duration)> {
+        let validated = match pending.take().filter(|order| order.validated_at.elapsed() < ISSUANCE_INTERVAL) {
+            Some(validated) => pending.insert(validated),
+            None => pending.insert(self.validate_name().await?),
+        };
+        let result = self.download_certificate(validated).await;
+        let is_unknown = matches!(
+            result.as_ref().err().and_then(anyhow::Error::downcast_ref),
+            Some(instant_acme::Error::Api(problem)) if problem.status == Some(404)
+        );
+        let has_ended = is_unknown || validated.order.state().status == OrderStatus::Invalid;
+        let pem = result.inspect_err(|_| drop(pending.take_if(|_| has_ended)))?;
+        let validity = self.certificate.set_unstored(pem.as_bytes())?;
+        *pending = None;
+        Ok((pem, validity))
+    }
+
+    async fn download_certificate(&self, validated: &mut ValidatedOrder) -> Result<Zeroizing<String>> {
+        let ValidatedOrder { order, key, .. } = validated;
+        if order.refresh().await?.status == OrderStatus::Ready {
+            let mut parameters = CertificateParams::new([self.name.clone()])?;
+            parameters.distinguished_name = DistinguishedName::new();
+            order.finalize_csr(parameters.serialize_request(key)?.der()).await?;
+        }
+        let chain = order.poll_certificate(&RetryPolicy::default().timeout(ORDER_TIMEOUT)).await?;
+        Ok(Zeroizing::new([&chain, "\n", &Zeroizing::new(key.serialize_pem())].concat()))
+    }
+
+    async fn validate_name(&self) -> Result<ValidatedOrder> {
         let identifiers = [Identifier::Dns(self.name.clone())];
         let mut order = self.open_account().await?.new_order(&NewOrder::new(&identifiers)).await?;
         let mut authorizations = order.authorizations();
@@ -131,33 +218,27 @@ impl AcmeClient {
             let problem = challenges.iter().find_map(|challenge| challenge.error.as_ref());
             bail!("the authority cannot validate the name: {}", problem.map(ToString::to_string).unwrap_or_default());
         }
-        let (key, mut parameters) = (generate_key()?, CertificateParams::new([self.name.clone()])?);
-        parameters.distinguished_name = DistinguishedName::new();
-        order.finalize_csr(parameters.serialize_request(&key)?.der()).await?;
-        let key = Zeroizing::new(key.serialize_pem());
-        file.append(order.poll_certificate(&policy).await?.as_bytes())?;
-        file.append(b"\n")?;
-        file.append(key.as_bytes())?;
-        file.replace()?;
-        self.certificate.reload_files()?;
-        // Otherwise a wrong clock would cause one order after another.
-        if self.certificate.is_renewal_due(get_now().wall) {
-            bail!("the new certificate is already due for renewal; check this host's clock");
-        }
-        Ok(())
+        Ok(ValidatedOrder { order, key: generate_key()?, validated_at: Instant::now() })
     }
 
     /// Registers the stored key, which returns its account if the authority knows it already.
     async fn open_account(&self) -> Result<Account> {
         let path = self.store_directory.join("account.pem");
         if !path.try_exists()? {
-            StagedFile::with_line(&path, &Zeroizing::new(generate_key()?.serialize_pem()))?.create()?;
+            stage_file(&path, &Zeroizing::new(generate_key()?.serialize_pem()))?.create()?;
         }
         let key = KeyPair::from_pem(&read_text(&path)?).with_context(|| format!("{path:?} has no valid key"))?;
         let der = PrivatePkcs8KeyDer::from(key.serialize_der());
         let key = (instant_acme::Key::from_pkcs8_der(der.clone_key())?, der.into());
-        Ok(Account::builder()?.create_from_key(key, self.directory_url.to_string()).await?.0)
+        let builder = Account::builder_with_http(create_http_client(self.retry_after.clone())?);
+        Ok(builder.create_from_key(key, self.directory_url.to_string()).await?.0)
     }
+}
+
+/// Stages `line` for `path`, whose directory may have been deleted since the start.
+fn stage_file(path: &Path, line: &str) -> Result<StagedFile> {
+    path.parent().map_or(Ok(()), std::fs::create_dir_all).with_context(|| format!("cannot write {path:?}"))?;
+    Ok(StagedFile::with_line(path, line)?)
 }
 
 /// The library's default is P-384, whose signatures would make each browser's handshake slower.
