@@ -8,7 +8,7 @@ use anyhow::Result;
 use blindrelay_client::discovery::resolve_name;
 use blindrelay_client::store::{CredentialEntry, CredentialList, Record, read_text};
 use blindrelay_net::get_now;
-use blindrelay_proto::{Manifest, PublicIdentity, Reachable, Role, VerifyingKey};
+use blindrelay_proto::{Manifest, PublicIdentity, Reachable, Role, VerifyingKey, codec};
 use clap::{Args, Subcommand};
 use serde_json::{Value, json};
 
@@ -23,6 +23,9 @@ use crate::expiry::{format_time, is_expired, parse_duration};
 use crate::failure::failure;
 use crate::input::hosts::{Hosts, parse_hosts};
 use crate::output::format_count;
+
+/// The most bytes that the nodes may take. A link's message has 4 MiB, and revocations must always fit too.
+const MAX_HOSTS_LENGTH: usize = 3 << 20;
 
 #[derive(Subcommand)]
 pub enum ManifestCommand {
@@ -113,6 +116,15 @@ fn sign_manifest(context: &Context, options: &SignOptions) -> Result<()> {
     let hosts = parse_hosts(&read_text(&options.hosts)?, &resolve_name);
     let hosts = hosts.map_err(|cause| failure!(InvalidInput, "{:?}: {cause}", options.hosts))?;
     let manifest = create_manifest(hosts, options.valid_for);
+    let length = codec::encode(&manifest).len();
+    if length > MAX_HOSTS_LENGTH {
+        return Err(failure!(
+            InvalidInput,
+            "{:?}: the nodes take {length} bytes, and a manifest has {MAX_HOSTS_LENGTH} for them; list fewer relays \
+             or shorter URLs",
+            options.hosts
+        ));
+    }
     let mut authority = Authority::open(context, &options.authority)?;
     let marker = FirstVersionMarker::for_key(&options.authority.key.organization, authority.key.public_key());
     // The first manifest can list a distributor only after its credential was issued.

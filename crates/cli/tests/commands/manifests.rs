@@ -4,7 +4,9 @@ use std::io::Write as _;
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
+use blindrelay_client::store::{ManifestFile, OrganizationKey, Record};
 use blindrelay_net::process::Signal;
+use blindrelay_proto::{Entropy, Identity, VerifyingKey};
 
 use crate::support::{BINARY, Cluster, Node, Process, Workspace, wait_until};
 
@@ -594,4 +596,29 @@ fn roster_of_a_fork_does_not_outvote_a_repetition_of_its_change_from_the_confirm
     resolve_refused_pull(&cluster, &cluster.relays[0]);
     cluster.run_command("manifest sign hosts.txt");
     cluster.run_command("manifest push");
+}
+
+#[test]
+fn hosts_that_exceed_a_message_are_not_signed() {
+    let cluster = Cluster::create(1, 1);
+    let (mut hosts, mut entropy) = (cluster.read_file("hosts.txt"), Entropy::from_seed(1));
+    for port in 1..=2000 {
+        let urls: String = (1..=7).map(|index| format!("wss://127.0.0.{index}:{port}/{:p<270} ", "")).collect();
+        hosts += &format!("relay 127.0.0.9:{port} {urls}{}\n", *Identity::generate(&mut entropy).public().to_text());
+    }
+    cluster.write_file("hosts.txt", hosts);
+    cluster.assert_failure("manifest sign hosts.txt", 2, "list fewer relays");
+}
+
+#[test]
+fn push_of_a_manifest_that_exceeds_a_message_ends() {
+    let cluster = Cluster::start(1, 1);
+    cluster.run_command("manifest sign hosts.txt");
+    let mut file = ManifestFile::load(cluster.get_path("manifest")).unwrap();
+    let (mut manifest, mut entropy) = (file.manifest.get_unverified().clone(), Entropy::from_seed(1));
+    manifest.revoked = (0..140_000).map(|_| VerifyingKey(entropy.generate_array())).collect();
+    let key = OrganizationKey::load(cluster.get_path("organization.key")).unwrap();
+    file.manifest = manifest.sign_with_history(1, &key.identity);
+    file.save(cluster.get_path("manifest")).unwrap();
+    assert_eq!(cluster.run_to_exit("manifest push").0, 3);
 }

@@ -3,7 +3,7 @@
 //! Relays fetch manifests from each other, so a push sends a long manifest to only a few of them at a time. Most
 //! have it before their turn comes.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -123,6 +123,8 @@ pub(super) struct RelayProbe {
     queries: BTreeMap<LinkId, Query>,
     /// The start of each transfer of the manifest that is under way.
     transfers: BTreeMap<LinkId, Instant>,
+    /// The relays that have had a transfer. Another is no progress, since the transfer may be what closes the link.
+    supplied_relays: BTreeSet<ExchangeKey>,
     reports: BTreeMap<ExchangeKey, RelayReport>,
     /// The links on which it has asked for enrolled relays.
     enrollment_sources: Vec<LinkId>,
@@ -142,6 +144,7 @@ impl RelayProbe {
             next_connect: now.instant,
             queries: BTreeMap::new(),
             transfers: BTreeMap::new(),
+            supplied_relays: BTreeSet::new(),
             reports: BTreeMap::new(),
             enrollment_sources: Vec::new(),
             deadline: Some(now.instant + config.timeout),
@@ -307,7 +310,9 @@ impl RelayProbe {
             query.has_sent_manifest = true;
             self.transfers.insert(link, now);
             self.endpoint.send_missing_manifests(link, &self.config.trust, peer_manifest);
-            self.record_progress(now);
+            if self.supplied_relays.insert(query.target.relay) {
+                self.record_progress(now);
+            }
         }
     }
 
