@@ -9,7 +9,9 @@ use std::time::Duration;
 use anyhow::{Context as _, Result, anyhow, ensure};
 use blindrelay_client::node::{ChannelFault, ChannelStatus, DistributorConfig, DistributorNode, TrustHolder};
 use blindrelay_net::{EventLoop, JobPool, Socket, get_now};
-use blindrelay_proto::{Counters, Credential, Entropy, Instant, ManifestId, Now, Reachable, Signed, Signer, Trust};
+use blindrelay_proto::{
+    Counters, Credential, Entropy, Instant, ManifestId, Now, Reachable, Signed, Signer, Trust, UnixTime,
+};
 use clap::Args;
 use tracing::info;
 
@@ -140,11 +142,13 @@ fn create_sample(now: Now, node: &DistributorNode, socket_counters: &Counters) -
 impl Service for DistributorService {
     fn get_sample(&self) -> Result<Sample> {
         ensure!(!self.thread.is_finished(), "the distributor thread panicked");
-        let credential = (self.get_trust().verify_credential(&self.credential, get_now().wall))
+        (self.get_trust().verify_credential(&self.credential, get_now().wall))
             .context("the distributor's credential is no longer valid")?;
-        let mut sample = self.shared.lock_state().sample.clone();
-        sample.gauges.push(("credential_expiry_timestamp_seconds", "When the credential expires", credential.expiry.0));
-        Ok(sample)
+        Ok(self.shared.lock_state().sample.clone())
+    }
+
+    fn get_credential_expiry(&self) -> Option<UnixTime> {
+        Some(self.credential.get_unverified().expiry)
     }
 
     fn get_trust(&self) -> Trust {

@@ -13,8 +13,8 @@ use clap::Args;
 use serde_json::{Value, json};
 use tracing::{info, warn};
 
-use super::manifest::refresh_trust;
-use super::register_stop_flag;
+use super::manifest::fetch_newest_trust;
+use super::{CREDENTIAL_EXPIRY_MESSAGE, ExpiryWarning, register_stop_flag};
 use crate::context::{Context, MANIFEST_PATH, block_on, read_trust};
 use crate::failure::failure;
 
@@ -53,21 +53,21 @@ pub fn follow_manifest(context: &Context, options: &FollowOptions) -> Result<()>
     let monitor = options.credential.as_deref().map(load_monitor).transpose()?;
     let is_stop_requested = register_stop_flag()?;
     context.output.start_log_thread()?;
-    options.write_outputs(&trust)?;
-    let (mut next_time, mut last_error) = (Instant::now(), None);
+    options.update_files(&mut trust)?;
+    let (mut next_time, mut last_error, mut expiry_warning) = (Instant::now(), None, ExpiryWarning::default());
     while !is_stop_requested.load(Ordering::Relaxed) {
         if Instant::now() < next_time {
             std::thread::sleep(STOP_POLL_INTERVAL);
             continue;
         }
-        // An operator may replace the file, as after all nodes have moved.
-        read_trust(&options.manifest).iter().for_each(|stored| _ = trust.merge(stored));
-        let result = refresh_trust(trust.clone()).and_then(|newest| {
-            trust = newest;
-            let result =
-                monitor.as_ref().map_or(Ok(()), |monitor| block_on(update_enrolled_relays(monitor, &mut trust)));
-            options.write_outputs(&trust).and(result)
+        if let Some(monitor) = &monitor {
+            expiry_warning.log_if_due(monitor.credential().expiry, CREDENTIAL_EXPIRY_MESSAGE);
+        }
+        let result = fetch_newest_trust(&trust).and_then(|newest| {
+            trust = newest.context("no node of the manifest answers; if all have moved, copy the new manifest here")?;
+            monitor.as_ref().map_or(Ok(()), |monitor| block_on(update_enrolled_relays(monitor, &mut trust)))
         });
+        let result = options.update_files(&mut trust).and(result);
         let error = result.err().map(|error| format!("{error:#}"));
         if let Some(error) = error.as_ref().filter(|_| error != last_error) {
             warn!(error, "the files may be out of date");
@@ -86,8 +86,11 @@ async fn update_enrolled_relays(monitor: &CredentialFile, trust: &mut Trust) -> 
 }
 
 impl FollowOptions {
-    /// A file that cannot be written keeps no other from being updated.
-    fn write_outputs(&self, trust: &Trust) -> Result<()> {
+    /// Merges the files into `trust`, and writes the result. A file that cannot be written keeps no other from being updated.
+    fn update_files(&self, trust: &mut Trust) -> Result<()> {
+        // An operator may replace any copy, as after all nodes have moved.
+        let paths = self.sites.iter().map(|site| site.join(MANIFEST_PATH)).chain([self.manifest.clone()]);
+        paths.filter_map(|path| read_trust(&path).ok()).for_each(|stored| _ = trust.merge(&stored));
         let (file, manifest) = ManifestFile::from_trust(trust).zip(trust.manifest()).context("there is no manifest")?;
         let mut results = vec![save_trust(trust, &self.manifest).map(drop).map_err(Into::into)];
         results.extend(self.sites.iter().map(|site| write_public_file(&site.join(MANIFEST_PATH), &file.to_text())));

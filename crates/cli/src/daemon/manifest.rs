@@ -49,11 +49,16 @@ pub fn load_node_trust(path: &Path) -> Result<Trust> {
 
 /// Returns `trust` with the manifests of its roster nodes and a sample of its relays, if any of them answers.
 pub fn refresh_trust(trust: Trust) -> Result<Trust> {
+    Ok(fetch_newest_trust(&trust)?.unwrap_or(trust))
+}
+
+/// Like [`refresh_trust`], but returns `None` if no node answers.
+pub fn fetch_newest_trust(trust: &Trust) -> Result<Option<Trust>> {
     let roster = trust.manifest().into_iter().flat_map(|manifest| &manifest.roster);
     let addresses = roster.flat_map(Reachable::list_contacts).map(|contact| contact.address).collect();
     let mut sources = ManifestSources { addresses, names: Vec::new() };
-    sources.merge(ManifestSources::from_trust(&trust));
-    Ok(fetch_trust(&trust, &sources)?.unwrap_or(trust))
+    sources.merge(ManifestSources::from_trust(trust));
+    Ok(fetch_trust(trust, &sources)?)
 }
 
 /// Returns the addresses of the node at `index`, where the roster nodes follow the relays.

@@ -25,7 +25,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context as _, Result};
 use blindrelay_client::store::{PrivateKey, Record};
 use blindrelay_net::{Socket, get_now, get_unspecified_ip};
-use blindrelay_proto::{Contact, Identity, Manifest, ManifestId, Trust};
+use blindrelay_proto::{Contact, Identity, Manifest, ManifestId, Trust, UnixTime};
 use clap::Args;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use tracing::{info, warn};
@@ -41,6 +41,7 @@ pub const NODE_KEY_PATH: &str = "node.key";
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 const VERSION_WARNING_INTERVAL: Duration = Duration::from_secs(60);
 const EXPIRY_WARNING_INTERVAL: Duration = Duration::from_secs(3600);
+const CREDENTIAL_EXPIRY_MESSAGE: &str = "the credential expires; issue another";
 
 /// The option of a node that has a key and no credential.
 #[derive(Args)]
@@ -69,6 +70,11 @@ pub struct NodeOptions {
 pub trait Service {
     /// Returns the node's state, or an error if it has failed.
     fn get_sample(&self) -> Result<Sample>;
+
+    /// Returns the expiry of the node's credential, if it has one.
+    fn get_credential_expiry(&self) -> Option<UnixTime> {
+        None
+    }
 
     /// Returns the manifests that the node applies.
     fn get_trust(&self) -> Trust;
@@ -180,6 +186,21 @@ fn register_stop_flag() -> Result<Arc<AtomicBool>> {
     Ok(is_stop_requested)
 }
 
+/// Logs once an hour that something expires soon.
+#[derive(Default)]
+struct ExpiryWarning {
+    logged_at: Option<Instant>,
+}
+
+impl ExpiryWarning {
+    fn log_if_due(&mut self, expiry: UnixTime, message: &str) {
+        if is_expiring(expiry) && self.logged_at.is_none_or(|time| time.elapsed() >= EXPIRY_WARNING_INTERVAL) {
+            warn!(expiry = format_time(expiry), "{message}");
+            self.logged_at = Some(Instant::now());
+        }
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum StopReason {
     /// SIGTERM or SIGINT has arrived.
@@ -194,7 +215,8 @@ struct Monitor {
     metrics_address: SocketAddr,
     manifests: ManifestKeeper,
     health: Health,
-    next_expiry_warning: Instant,
+    manifest_warning: ExpiryWarning,
+    credential_warning: ExpiryWarning,
     next_version_warning: Instant,
     /// The handshakes of protocol version 1 that have been logged.
     version_1_count: u64,
@@ -211,7 +233,8 @@ impl Monitor {
             metrics_address,
             manifests: ManifestKeeper::new(options.manifest.clone(), setup.trust.clone(), setup.bind_address.port())?,
             health: Health::Starting,
-            next_expiry_warning: Instant::now(),
+            manifest_warning: ExpiryWarning::default(),
+            credential_warning: ExpiryWarning::default(),
             next_version_warning: Instant::now(),
             version_1_count: 0,
             is_stop_requested,
@@ -271,9 +294,10 @@ impl Monitor {
         self.warn_about_version_1(&sample);
         self.manifests.synchronize(service);
         let manifest = self.manifests.trust().manifest().expect("a node starts with a manifest");
-        if is_expiring(manifest.expiry) && Instant::now() >= self.next_expiry_warning {
-            warn!(expiry = format_time(manifest.expiry), "the manifest expires; sign and push a new one");
-            self.next_expiry_warning = Instant::now() + EXPIRY_WARNING_INTERVAL;
+        self.manifest_warning.log_if_due(manifest.expiry, "the manifest expires; sign and push a new one");
+        if let Some(expiry) = service.get_credential_expiry() {
+            self.credential_warning.log_if_due(expiry, CREDENTIAL_EXPIRY_MESSAGE);
+            sample.gauges.push(("credential_expiry_timestamp_seconds", "When the credential expires", expiry.0));
         }
         // Clients refuse an expired manifest, so the node is of no use to a new one.
         if sample.health == Health::Serving && get_now().wall >= manifest.expiry {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use anyhow::{Context as _, Result, ensure};
 use blindrelay_carrier::listener::ListenerGroup;
 use blindrelay_carrier::{Limits, SessionTable};
-use blindrelay_proto::{Delegated, Enrollment, ManifestId, Reachable, Trust};
+use blindrelay_proto::{Delegated, Enrollment, ManifestId, Reachable, Trust, UnixTime};
 use blindrelay_relay::server::{Server, ServerConfig};
 use clap::{ArgGroup, Args};
 use tracing::info;
@@ -147,6 +147,10 @@ impl Service for RelayService {
             sample.gauges.push(("enrolled_relays", "The enrolled relays that are registered here", enrolled_count));
         }
         Ok(sample)
+    }
+
+    fn get_credential_expiry(&self) -> Option<UnixTime> {
+        self.enrollment.as_ref().map(|record| record.credential.get_unverified().expiry)
     }
 
     fn take_manifest_source(&self) -> Option<[SocketAddr; 2]> {

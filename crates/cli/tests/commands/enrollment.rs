@@ -78,3 +78,13 @@ fn invalid_enrollment_options_are_refused_with_the_cause() {
     cluster.run_command("manifest sign hosts.txt");
     cluster.assert_failure("relay --enroll enrollment.key --advertise localhost:7400", 2, "loopback address");
 }
+
+#[test]
+fn enrolled_relay_logs_and_exports_the_expiry_of_its_credential() {
+    let (cluster, port) = (Cluster::start(1, 1), Port::reserve());
+    cluster.run_command("credential create enrollment --max-relays 1 --valid-for 29d");
+    let relay = cluster.spawn_process(&format!("relay --enroll enrollment.key --advertise 127.0.0.1:{}", port.number));
+    relay.wait_for_stderr("the credential expires; issue another");
+    relay.wait_for_stderr("the state changed");
+    assert!(fetch_path(port.number, "/metrics").1.contains("\nblindrelay_credential_expiry_timestamp_seconds "));
+}

@@ -70,3 +70,17 @@ fn status_fails_for_a_site_that_lacks_the_clusters_relays() {
         assert_eq!(get_state(&cluster), expected_state);
     }
 }
+
+#[test]
+fn follower_that_reaches_no_node_warns_and_keeps_a_newer_manifest_of_the_site() {
+    let (cluster, host) = (Cluster::create(1, 1), Workspace::new());
+    host.write_file("manifest", cluster.read_file("manifest"));
+    std::fs::create_dir(host.get_path("player")).unwrap();
+    cluster.run_command("manifest sign hosts.txt");
+    host.write_file("player/manifest", cluster.read_file("manifest"));
+    let follower = host.spawn_process("manifest follow --site player");
+    follower.wait_for_stderr("no node of the manifest answers");
+    for path in ["manifest", "player/manifest"] {
+        assert_eq!(host.read_file(path), cluster.read_file("manifest"), "{path}");
+    }
+}
