@@ -90,7 +90,7 @@ From each of the 70 failing control schedules, faults were removed one by one wh
 | 200 kbit/s of video on 350 with 15 to 20% loss | 000090, 000168, 400230 | The video needs over 40 of the link's 44 kB/s. A large keyframe would delay the audio by over 0.5 s, so stills are 4 to 8 s apart |
 | The publisher's link loses its video and probes | 000081, 000230, 000008 | In part the fault above. At 20 Mbit/s, the relays' idle links then start too slowly |
 | A restarted publisher or roster behind 600 ms and 20% loss | 400315, 400393 | The publisher alone needs 3.0 to 3.6 s to go live |
-| A replayed `Unsubscribe` leaves a child without its feed for good | 400107 | No relay repeats a subscription. Only a relay that is hostile to its own viewers causes it |
+| A replayed `Unsubscribe` leaves a child without its feed for good | 400107 | [Fixed](bug-replayed-unsubscribe.md) since |
 
 **A failed attempt.** Many traces end in a wait for a keyframe. Granting an early one every 2.5 s instead of every 10 s changed the histories of 27 of 67 failing schedules, and repaired none.
 The publisher's changes repaired 2 of them.

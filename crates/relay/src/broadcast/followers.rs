@@ -46,6 +46,11 @@ impl Broadcast {
         self.handle_message(context, link, PeerRole::Viewer, message);
     }
 
+    /// Returns whether this is a key stream that a viewer follows.
+    pub fn has_followers(&self) -> bool {
+        self.distributor.is_some() && self.audience.len() > 0
+    }
+
     /// Returns what tells viewers that the sources now have a fault, or no longer have one. Bundles show them the latter
     /// for a media stream.
     pub(super) fn describe_source(&self, has_fault: bool) -> Option<Message> {

@@ -76,6 +76,7 @@ pub struct Broadcast {
     were_keys_withheld: bool,
     /// When a standby relay that the publisher feeds next checks whether it has a parent.
     next_parent_check: Instant,
+    subscriptions_repeated_at: Instant,
     /// When the followers of a key stream may next get a statement of the publisher's outage.
     next_outage_notice: Instant,
     unused_since: Option<Instant>,
@@ -105,6 +106,7 @@ impl Broadcast {
             is_fault_reported: false,
             is_stalled: false,
             were_keys_withheld: false,
+            subscriptions_repeated_at: Instant::ZERO,
             next_parent_check: now,
             next_outage_notice: now,
             unused_since: None,
@@ -472,6 +474,7 @@ impl Broadcast {
             self.audience.len() > 0 || self.neighbors.values().any(|neighbor| neighbor.role != PeerRole::Parent);
         self.unused_since = if is_needed { None } else { self.unused_since.or(Some(now)) };
         self.update_subscriptions(context);
+        let repeat_time = self.repeat_subscriptions(context);
         self.report_isolation(context);
         let loss_time = self.report_source_fault(context);
         let fanout_time = self.content.as_mut().and_then(|content| {
@@ -491,6 +494,7 @@ impl Broadcast {
             self.forward_clock_requests(context),
             self.parents.poll_timeout(),
             standby_time,
+            repeat_time,
             self.get_linger_end(),
             loss_time,
         ])

@@ -5,7 +5,9 @@
 
 use std::time::Duration;
 
-use blindrelay_proto::timeouts::{HEARTBEAT_INTERVAL, RELAY_STALL_TIMEOUT, SOURCE_TIMEOUT, TRIAL_DURATION};
+use blindrelay_proto::timeouts::{
+    HEARTBEAT_INTERVAL, MAX_RESUME_DURATION, RELAY_STALL_TIMEOUT, SOURCE_TIMEOUT, TRIAL_DURATION,
+};
 use blindrelay_proto::{Bundle, Instant};
 use blindrelay_session::message::{Greeting, Message, Supply};
 use blindrelay_session::{FailoverReason, HEAVY_LOSS, MessageEndpoint};
@@ -214,6 +216,21 @@ impl Broadcast {
     /// Returns when [`update_subscriptions`](Self::update_subscriptions) must run although nothing has arrived.
     pub(super) fn get_subscription_time(&self) -> Option<Instant> {
         self.neighbors.values().filter_map(Neighbor::get_delivery_end).max()
+    }
+
+    /// Subscribes again to the relays among the sources while the stream is stalled, and returns when that is due next. A
+    /// neighbor ignores that, unless a lost or replayed message has ended the subscription.
+    pub(super) fn repeat_subscriptions(&mut self, context: &mut Context<'_>) -> Option<Instant> {
+        let content = self.content.as_ref().filter(|content| content.final_arrival.is_none())?;
+        let mut sources =
+            self.neighbors.iter().filter(|(_, it)| it.is_source && it.role != PeerRole::Publisher).peekable();
+        sources.peek()?;
+        let get_due_time = |repeated_at: Instant| repeated_at.max(self.last_progress) + MAX_RESUME_DURATION;
+        if context.now.instant >= get_due_time(self.subscriptions_repeated_at) {
+            self.subscriptions_repeated_at = context.now.instant;
+            sources.for_each(|(link, _)| context.endpoint.send(*link, &content.create_subscription()));
+        }
+        Some(get_due_time(self.subscriptions_repeated_at))
     }
 
     /// Returns whether the relay should take the stream from the `neighbor` at `link`, which offers it.

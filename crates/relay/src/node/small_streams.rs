@@ -78,11 +78,14 @@ impl RelayNode {
         }
     }
 
-    /// Closes the streams with the fewest viewers. Among equals, all relays close the same ones first.
+    /// Closes the streams with the fewest viewers. Among equals, all relays close the same ones first. A key stream
+    /// stays while it has followers, because their links belong to the media stream and would get no refusal.
     fn shed_small_streams(&mut self, now: Now) {
         let mut candidates: Vec<_> = (self.streams.iter())
             .filter_map(|(id, stream)| match &stream.service {
-                Service::Broadcast(broadcast) if self.small_streams.includes(broadcast) => {
+                Service::Broadcast(broadcast)
+                    if self.small_streams.includes(broadcast) && !broadcast.has_followers() =>
+                {
                     Some((broadcast.get_viewer_count(), *id))
                 }
                 _ => None,

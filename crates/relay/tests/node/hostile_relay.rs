@@ -1,5 +1,8 @@
 //! What another relay of the manifest can do to the clients of an honest one.
 
+use blindrelay_proto::{DistributorEntry, DistributorId};
+use blindrelay_session::message::KeyStreamMessage;
+
 use super::*;
 
 #[test]
@@ -219,4 +222,29 @@ fn only_short_leaf_signals_of_the_source_reach_their_viewer_and_the_subscribed_r
     network.messages.sort_by_key(|(link, _)| *link);
     let reply = Message::Reply { route: Route::default(), payload: vec![0; 2].into() };
     assert_eq!(network.messages, [(viewer, reply), (child, create_signal(1, 2))]);
+}
+
+/// A follower's link belongs to the media stream, so it would not learn that its key stream was closed.
+#[test]
+fn worker_sheds_no_key_stream_that_a_viewer_follows() {
+    let mut network = Network::with_viewer_limit(200);
+    let keys = *Identity::generate(&mut network.entropy).public();
+    let contact = Contact { address: ([127, 0, 0, 1], 4).into(), key: keys.exchange };
+    let distributors = vec![DistributorEntry { contact, alternatives: Vec::new(), signing_key: keys.signing }];
+    let mut trust = network.relay.trust().clone();
+    let manifest = Manifest { version: 2, distributors, ..trust.manifest().unwrap().clone() };
+    trust.update_manifest(Signed::new(manifest, &network.organization), network.now.wall).unwrap();
+    network.relay.merge_trust(network.now, &trust);
+    let follow = Message::KeyStream(DistributorId::for_key(&keys.signing), KeyStreamMessage::Follow(None));
+    for channel in (100..200).map(|index| StreamId([index; 16])) {
+        let (admission, identity) = network.issue_channel_ticket(channel);
+        let viewer = network.connect(channel, admission, &identity);
+        network.send_message(viewer, &follow);
+    }
+    assert_eq!(network.relay.get_stats().stream_count, 200);
+    network.relay.record_input(network.now.instant, true);
+    network.run_for(2499);
+    let refusal_count = network.messages.iter().filter(|(_, it)| matches!(it, Message::Refusal { .. })).count();
+    assert!(refusal_count > 0);
+    assert_eq!(network.relay.get_stats().counters.get("stream_shed"), refusal_count as u64);
 }

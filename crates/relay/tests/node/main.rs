@@ -144,9 +144,13 @@ impl Network {
     }
 
     fn issue_ticket(&mut self) -> (Admission, Identity) {
+        self.issue_channel_ticket(CHANNEL)
+    }
+
+    fn issue_channel_ticket(&mut self, channel: StreamId) -> (Admission, Identity) {
         let identity = Identity::generate(&mut self.entropy);
         let (subscriber, serial) = (SubscriberId([1; 16]), Serial(1));
-        let ticket = Ticket { channel: CHANNEL, subscriber, serial, expiry: EXPIRY, identity: *identity.public() };
+        let ticket = Ticket { channel, subscriber, serial, expiry: EXPIRY, identity: *identity.public() };
         (Admission::Ticket(self.issue_signer(Role::Administrator).sign(ticket)), identity)
     }
 

@@ -37,3 +37,17 @@ fn bundle_after_a_gap_on_its_link_is_forwarded_if_the_cache_has_the_omitted_fram
 fn bundle_after_a_gap_in_the_cache_does_not_exclude_the_frames_of_another_source() {
     assert_eq!(run_source_change(5, &[4, 5]), [1, 2, 3, 4, 5]);
 }
+
+#[test]
+fn relay_repeats_its_subscription_while_the_stream_is_stalled() {
+    let mut network = Network::new();
+    network.connect_publisher();
+    let child = network.connect_hostile_relay(CHANNEL);
+    let announcement = network.find_messages(child).last().cloned().unwrap();
+    network.send_message(child, &announcement);
+    for expected_count in 1..=3 {
+        let messages = network.find_messages(child);
+        assert_eq!(messages.filter(|it| matches!(it, Message::Subscribe { .. })).count(), expected_count);
+        network.run_for(3000);
+    }
+}
