@@ -30,11 +30,19 @@ pub struct Caller {
     has_scan_failed: bool,
     /// The link and the time of the newest `Hello`.
     pub last_hello: Option<(LinkId, Instant)>,
+    pub is_media_suspended: bool,
 }
 
 impl Caller {
     pub fn new(now: Instant, pass: Delegated<Pass>) -> Self {
-        Self { pass, last_heard: now, last_present: now, has_scan_failed: false, last_hello: None }
+        Self {
+            pass,
+            last_heard: now,
+            last_present: now,
+            has_scan_failed: false,
+            last_hello: None,
+            is_media_suspended: false,
+        }
     }
 
     /// Returns the state while a relay serves the source and there is no call.

@@ -277,13 +277,14 @@ impl CallNode {
         if !self.session.has_call() {
             return;
         }
+        let is_suspended = self.update_media_suspension(now.instant);
         self.paths.ping_standbys(now.instant, self.sender.get_added_ping_delay(), &mut self.connection);
         let link = self.paths.get_current().filter(|path| path.is_bridged).map(|path| path.link);
         // The relay holds the bundles that precede its bridge only briefly, so the first ones of a session wait for it.
         // So do those after a drain, whose replay must start anew with each bridge.
         let can_send_early = self.sender.has_had_link() && !self.sender.is_move_planned(now.instant);
         let early_link = self.paths.get_current().filter(|_| can_send_early).map(|path| path.link);
-        let media_link = link.or(early_link).filter(|_| !self.is_media_suspended(now.instant));
+        let media_link = link.or(early_link).filter(|_| !is_suspended);
         self.sender.set_link(now.instant, media_link, self.last_frame, &self.session, &self.connection);
         if let Some(address) = self.connection.get_address(link).filter(|address| self.relay != Some(*address)) {
             self.relay = Some(address);

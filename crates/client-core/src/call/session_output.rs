@@ -9,7 +9,7 @@ use blindrelay_session::message::Message;
 use blindrelay_transport::LinkId;
 
 use super::listener::forget_source;
-use super::paths::MIN_HELLO_LENGTH;
+use super::paths::{MIN_HELLO_LENGTH, Path};
 use super::sender::MediaSender;
 use super::{CallEnd, CallEvent, CallNode, CallState, Phase, Role};
 
@@ -17,6 +17,8 @@ use super::{CallEnd, CallEvent, CallNode, CallState, Phase, Role};
 const KEYFRAME_TIMEOUT: Duration = Duration::from_secs(1);
 /// A challenge gets its answer within this time after the end of an outage, if the listener still has the session.
 const RESUMPTION_DURATION: Duration = Duration::from_millis(900);
+/// A link whose round trip exceeds its minimum by this much has no room for a `Hello` beside the media.
+const MIN_FULL_QUEUE_DELAY: Duration = Duration::from_millis(150);
 
 impl CallNode {
     pub(super) fn process_session_output(&mut self, now: Now) {
@@ -71,16 +73,31 @@ impl CallNode {
             let is_unacknowledged = status.unacknowledged_control_length >= MIN_HELLO_LENGTH;
             let is_under_way = |(last_link, time)| last_link == link && now < time + handshake_delay + 2 * status.rtt;
             let is_redundant = (is_narrow && (is_resuming || caller.last_hello.is_some_and(is_under_way)))
-                || (is_unacknowledged && (is_narrow || is_cut_off || !has_call));
+                || (is_unacknowledged && (is_narrow || caller.is_media_suspended || is_cut_off || !has_call));
             caller.last_hello = if is_redundant { caller.last_hello } else { Some((link, now)) };
             return is_redundant;
         }
         has_call && is_narrow && is_cut_off && status.unacknowledged_control_length > 0 && !self.session.is_closing()
     }
 
-    /// Returns whether a source leaves its narrow link to the handshake, which the reporter's silence has started.
-    pub(super) fn is_media_suspended(&self, now: Instant) -> bool {
-        self.is_caller() && !self.is_peer_heard(now) && !self.paths.estimate_handshake_delay(&self.connection).is_zero()
+    /// Returns whether a source leaves its full link to the handshake, which the reporter's silence has started. That
+    /// lasts until the reporter is heard, although the link's queue drains meanwhile.
+    pub(super) fn update_media_suspension(&mut self, now: Instant) -> bool {
+        let is_peer_silent = !self.is_peer_heard(now);
+        let Role::Caller(caller) = &mut self.role else { return false };
+        // A link behind a token bucket can have a full queue without having measured its rate, and can even take that
+        // queue for its base round trip. Its hellos then pile up.
+        let has_queue = |path: &Path| {
+            let status = self.connection.endpoint.get_status(path.link);
+            status.is_some_and(|status| {
+                status.rtt >= status.base_rtt + MIN_FULL_QUEUE_DELAY
+                    || status.unacknowledged_control_length >= 2 * MIN_HELLO_LENGTH
+            })
+        };
+        let is_link_full =
+            || self.paths.iter().any(has_queue) || !self.paths.estimate_handshake_delay(&self.connection).is_zero();
+        caller.is_media_suspended = is_peer_silent && (caller.is_media_suspended || is_link_full());
+        caller.is_media_suspended
     }
 
     fn handle_session_event(&mut self, now: Now, event: e2ee::CallEvent) {
