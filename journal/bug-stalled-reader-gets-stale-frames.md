@@ -4,6 +4,7 @@ It was a known issue. Frames were checked for their age only on arrival, and the
 
 **Fix.** Each `ReceivedFrame` states its `expiry`, from the same bound that accepted it. Bytes in a pipe cannot be withdrawn, so the sink checks every 50 ms whether the reader has taken
 the earlier output (`FIONREAD`), holds live audio and video back if not, and drops what expires meanwhile. That precedes the multiplexer, so MPEG-TS stays decodable. A call then requests a keyframe.
+The first version counted those frames as received and unwritten, so the `gap` events no longer added up to the frames that a reader lacked. Each is now a gap.
 
 Expiry was once rejected because a slow disk would lose parts of a recording. So a regular file takes frames of any age, and data and reliable frames never expire.
 

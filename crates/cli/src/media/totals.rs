@@ -38,6 +38,8 @@ pub struct Totals {
     pub received_frame_count: u64,
     pub received_byte_count: u64,
     pub missing_frame_count: u64,
+    /// The part of `missing_frame_count` that became stale while the reader of the output stalled.
+    pub expired_frame_count: u64,
     /// Received frames that the output did not take.
     pub unwritten_frame_count: u64,
     /// Received pictures that were left out of an MPEG-TS output, because an earlier one is missing.
@@ -66,7 +68,7 @@ impl Totals {
     }
 
     /// Returns the count and the description of each kind of local loss.
-    pub fn list_losses(&self) -> [(u64, &'static str); 8] {
+    pub fn list_losses(&self) -> [(u64, &'static str); 9] {
         [
             (self.dropped_rendition_frame_count, "frames of renditions that the uplink had no room for"),
             (self.undelivered_frame_count, "frames that no relay has confirmed"),
@@ -82,6 +84,7 @@ impl Totals {
                 "MPEG-TS streams that are neither video nor the first audio of the first program, or have an unknown codec",
             ),
             (self.unwritten_frame_count, "frames that the output did not take"),
+            (self.expired_frame_count, "live frames that became stale while the reader of the output stalled"),
         ]
     }
 }

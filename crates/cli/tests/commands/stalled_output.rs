@@ -23,8 +23,10 @@ fn live_audio_expires_while_the_reader_stalls_and_data_waits() {
     listener.terminate();
     let mut output = Vec::new();
     reader.read_to_end(&mut output).unwrap();
-    let [received_count, unwritten_count] = ["received_frame_count", "unwritten_frame_count"]
+    let [received_count, expired_count] = ["received_frame_count", "expired_frame_count"]
         .map(|field| listener.get_events("summary")[0][field].as_u64().unwrap() as usize);
-    assert!(output.ends_with(b"\0\0\0\x01d") && unwritten_count > 0, "{}", listener.get_stderr());
-    assert_eq!(output.len() / 5 + unwritten_count, received_count);
+    assert!(output.ends_with(b"\0\0\0\x01d") && expired_count > 0, "{}", listener.get_stderr());
+    assert_eq!(output.len() / 5, received_count);
+    let gap_length: u64 = listener.get_events("gap").iter().map(|event| event["frame_count"].as_u64().unwrap()).sum();
+    assert!(gap_length as usize >= expired_count, "{}", listener.get_stderr());
 }

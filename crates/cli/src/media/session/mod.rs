@@ -192,7 +192,12 @@ impl<C: Client> Session<'_, C> {
 
     /// Returns when the client has ended, with the failure of its last state.
     async fn handle_updates(&self, mut sink: Sink) -> Result<()> {
-        while let Some(update) = self.wait_for_update(&mut sink).await? {
+        while let Some(mut update) = self.wait_for_update(&mut sink).await? {
+            if let Update::Frame(received, _) = &update
+                && !sink.wait_for_reader(received, &self.printer.totals).await?
+            {
+                update = Update::Gap { frame_count: 1 };
+            }
             match (&update, &self.sender) {
                 (Update::State(state), Some(sender)) => sender.handle_state(state),
                 (Update::KeyframeRequested, Some(sender)) => sender.request_keyframe(),

@@ -109,12 +109,6 @@ impl Sink {
         if self.is_discarding() {
             return issue_receipts(Ok(()), receipt);
         }
-        if !self.wait_for_reader(received, totals).await? {
-            self.has_expired_picture |= received.frame.track == Track::Video;
-            let cause = "the reader of the output has stalled, and live audio or video has become too old for it";
-            totals.borrow_mut().record_unwritten_frames(1, false, cause);
-            return Ok(());
-        }
         if received.frame.track == Track::Video {
             self.needs_keyframe = std::mem::take(&mut self.has_expired_picture) && !received.frame.is_keyframe;
         }
@@ -158,8 +152,8 @@ impl Sink {
     }
 
     /// Holds live audio and video back while the reader of standard output is behind, because a frame in a pipe cannot be
-    /// withdrawn. Returns `false` if `received` expires first.
-    async fn wait_for_reader(&mut self, received: &ReceivedFrame, totals: &RefCell<Totals>) -> io::Result<bool> {
+    /// withdrawn. Returns `false` if `received` expires first, and must not be written.
+    pub async fn wait_for_reader(&mut self, received: &ReceivedFrame, totals: &RefCell<Totals>) -> io::Result<bool> {
         if received.is_reliable || received.frame.track == Track::Data {
             return Ok(true);
         }
@@ -167,6 +161,8 @@ impl Sink {
             && output.has_reader()
         {
             if get_now().instant - received.expiry > EXPIRY_MARGIN {
+                self.has_expired_picture |= received.frame.track == Track::Video;
+                totals.borrow_mut().expired_frame_count += 1;
                 return Ok(false);
             }
             if self.is_closing.get() || !output.is_reader_behind() {
