@@ -8,6 +8,6 @@ A model that tested the operator's commands found it.
 
 **Fix.** Nodes sign a distributor's pages too, and it returns the receipts as a publisher does. Forgetting them at a loss was rejected: the removal was confirmed, and the distributor may be its last witness.
 
-**Cost.** A signature for each page with revocations, and the receipts in the distributor's memory. A distributor of 0.4.0 ignores a signed page, so distributors are upgraded before roster nodes.
+**Cost.** A signature for each page with revocations, and the receipts in the distributor's memory. A distributor of 0.4.0 ignores a signed page, so a feature bit of the link enables them, and either side can be upgraded first.
 
 **Test.** `running_distributor_restores_a_removal_that_no_list_has`.

@@ -30,6 +30,7 @@ All paths of two tasks, of those races and of the recovery run in CI, with rando
 | A list found the record before the activation, and repeated a removal that the activation outranked | After a loss, the activation is written first |
 | A request came between a list's check and its restoration, which then had no effect | `sync` checks again after it has restored |
 | One request gave a restored removal its record while another's readmission was in flight | That check and the status also compare the record with the issued serial |
+| A command that was delayed past an activation wrote `Removed` below a link's serial, so `sync` missed its holder | Commands compare a removed register with the issued serial |
 
 The model has one register for each field. It omits the quorums, aliases, expiries, a full roster and a loss during a request.
 

@@ -140,6 +140,11 @@ impl Service {
             Outcome::Unknown => {
                 return Err(ApiError::new(ErrorCode::UnknownMember, "the address has never been active"));
             }
+            Outcome::Unrecorded => {
+                let message = "the roster has lost data, and has no record of the member; repeat the request after \
+                               the member's activation, or once `subscriber sync` has completed the recovery";
+                return Err(ApiError::new(ErrorCode::Unconfirmed, message));
+            }
             Outcome::Lapsed => {
                 return Err(ApiError::new(
                     ErrorCode::MemberLapsed,

@@ -18,6 +18,8 @@ use crate::record::{Entry, Record, Status};
 pub enum Outcome {
     /// The roster has no record of the member.
     Unknown,
+    /// The same, but a subscriber list may yet restore a ticket that a replacement must void.
+    Unrecorded,
     /// The member has lapsed or was removed, or has no event and only expired tickets.
     Lapsed,
     /// The member's ticket.
@@ -114,7 +116,11 @@ impl Member<'_> {
             record.merge_entries(writes.iter().copied());
             match decision {
                 None => {}
-                Some(Decision::Unknown) => return Ok(Outcome::Unknown),
+                Some(Decision::Unknown) => {
+                    let is_replacement = matches!(operation, Operation::ReplaceLink(_));
+                    let is_unrecorded = is_replacement && self.admin.is_recovery_pending(self.channel).await?;
+                    return Ok(if is_unrecorded { Outcome::Unrecorded } else { Outcome::Unknown });
+                }
                 Some(Decision::Lapsed) => {
                     if !writes.is_empty() {
                         self.admin.wait_for_removal_serial(record.get_subscriber().revoked_serial).await?;

@@ -2,7 +2,7 @@
 
 use blindrelay_client::admin::MemberField::{
     self, Activation, GapSerial, InvertedStartTime, IssuedSerial, Lapse, LegacyEarlyActivation, ReadmittedSerial,
-    RevocableSerial,
+    RemovedActivation, RevocableSerial,
 };
 use blindrelay_client::admin::{Register, RemovalRecord, SubscriberState, get_removal_time};
 use blindrelay_proto::Serial;
@@ -106,6 +106,7 @@ impl Record {
     /// Returns the removal that is in force. One without a time preceded the service's first start, or else `clock_time`.
     pub fn find_removal(&self, clock_time: u32) -> Option<Removal> {
         let (record, register) = (self.get_removal_record(), self.get_subscriber());
+        let removed_activation_time = self.get_value(RemovedActivation);
         let is_unexplained = self.get_removed_serial() > self.get_value(RevocableSerial);
         let serial = match record {
             RemovalRecord::Written(bound) => {
@@ -113,7 +114,7 @@ impl Record {
                 let is_own_readmission =
                     bound.0 < self.get_value(GapSerial) && register.revoked_serial.0 < self.get_value(IssuedSerial);
                 return (!record.is_undone_by(register) || is_own_readmission)
-                    .then_some(Removal { time: bound.0, bound });
+                    .then_some(Removal { time: bound.0.max(removed_activation_time), bound });
             }
             // A publisher has restored a revocation that a replacement or renewal had followed.
             _ if register.state == SubscriberState::Unknown
@@ -129,10 +130,11 @@ impl Record {
         };
         let start_time = clock_time.min(u32::MAX - self.get_value(InvertedStartTime));
         let time = get_removal_time(serial).unwrap_or(start_time.saturating_sub(1));
+        let bound = Serial(time).max(record.get_next_bound());
+        let time = time.max(removed_activation_time);
         // Without a record, only the times order it and an activation. A list restores a lost removal at any time.
         let is_outranked = (matches!(record, RemovalRecord::Legacy(_)) || serial.0 < self.get_value(GapSerial))
             && self.get_value(Activation) > time.max(self.get_value(LegacyEarlyActivation));
-        let bound = Serial(time).max(record.get_next_bound());
         (!is_outranked).then_some(Removal { time, bound })
     }
 

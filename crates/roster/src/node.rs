@@ -12,7 +12,7 @@ use blindrelay_proto::{
     Counters, Delegated, Entropy, Identity, Incarnation, Instant, ManifestId, Node, Now, Outbox, Role, StreamId, Trust,
     TrustError, UnixTime, VerifyingKey,
 };
-use blindrelay_transport::{Endpoint, EndpointConfig, Event, LinkId};
+use blindrelay_transport::{Endpoint, EndpointConfig, Event, Features, LinkId};
 
 use crate::links::{Change, LinkEvent, NodeLinks, send_message, send_ordered_message};
 use crate::manifest_exchange::ManifestExchange;
@@ -392,7 +392,11 @@ impl RosterNode {
                 let Occupancy { is_vacant, has_media, .. } =
                     self.presence.get_observed_occupancy(now.instant, &channel);
                 let reply = self.create_probe_reply(now.instant, channel, nonce, Some(&feed), is_datagram);
-                reply.map(|reply| self.sign_probe_reply(channel, ProbeReply { is_vacant, has_media, ..reply }))
+                let reply = reply.map(|reply| ProbeReply { is_vacant, has_media, ..reply });
+                match self.endpoint.has_feature(link, Features::DISTRIBUTOR_RECEIPTS) {
+                    true => reply.map(|reply| self.sign_probe_reply(channel, reply)),
+                    false => reply.map(Reply::Probe),
+                }
             }
             _ if is_datagram => return Err(DropReason::UnauthorizedRequest),
             (Request::End { incarnation }, Some(Role::Publisher(channel))) => {

@@ -20,8 +20,10 @@ impl Features {
     pub const AES_GCM_SIV: Self = Self(1);
     /// The peer accepts requests for a keyframe.
     pub const KEYFRAME_REQUESTS: Self = Self(1 << 4);
+    /// A roster node signs the revocations that it sends to a key distributor, which may return them.
+    pub const DISTRIBUTOR_RECEIPTS: Self = Self(1 << 5);
     /// All that this release implements.
-    pub const SUPPORTED: Self = Self(Self::AES_GCM_SIV.0 | Self::KEYFRAME_REQUESTS.0);
+    pub const SUPPORTED: Self = Self(Self::AES_GCM_SIV.0 | Self::KEYFRAME_REQUESTS.0 | Self::DISTRIBUTOR_RECEIPTS.0);
     const CIPHER_MASK: u32 = 0x0f;
 
     /// Returns whether `self` has every feature of `other`.

@@ -41,11 +41,14 @@ pub enum MemberField {
     GapSerial = 13,
     /// The highest revoked serial above which the service has issued. It is in the channel, so a publisher restores it with that revocation.
     ReadmittedSerial = 14,
+    /// The latest activation that a removal has followed although it is dated after that removal. It is in the channel, so
+    /// lists and publishers restore it.
+    RemovedActivation = 15,
 }
 
 impl MemberField {
     /// Every field, by its number.
-    pub const ALL: [Self; 15] = [
+    pub const ALL: [Self; 16] = [
         Self::Activation,
         Self::Lapse,
         Self::AppliedLapse,
@@ -61,12 +64,13 @@ impl MemberField {
         Self::Subscriber,
         Self::GapSerial,
         Self::ReadmittedSerial,
+        Self::RemovedActivation,
     ];
 
     /// Returns the ID of the channel or table that has this field for the members of `channel`.
     pub fn get_table(self, channel: StreamId) -> StreamId {
         match self {
-            Self::Subscriber | Self::ReadmittedSerial => channel,
+            Self::Subscriber | Self::ReadmittedSerial | Self::RemovedActivation => channel,
             Self::GapSerial => METADATA_CHANNEL,
             Self::RemovalRecord | Self::RevocableSerial | Self::IssuedSerial => Table::RemovalBounds.get_id(channel),
             _ => Table::MemberEvents.get_id(channel),
@@ -79,8 +83,9 @@ impl MemberField {
         match self {
             Self::Subscriber | Self::RemovalRecord => id,
             Self::GapSerial => GAP_SUBSCRIBER,
-            // No ticket has the serial 0.
+            // No ticket has these serials.
             Self::ReadmittedSerial => id.get_suspension_key(Serial(0)),
+            Self::RemovedActivation => id.get_suspension_key(Serial(u32::MAX)),
             Self::InvertedStartTime => hash_key(&[]),
             _ => hash_key(&id.0),
         }

@@ -50,7 +50,7 @@ pub use self::channel::validity::{EntryState, ListedState};
 pub use self::member_fields::MemberField;
 pub use self::relay_probe::RelayReport;
 use self::relay_probe::{ProbeConfig, ProbeKind, RelayProbe};
-pub use self::removal_records::{RemovalRecord, get_removal_time, is_removal_overridden};
+pub use self::removal_records::{RemovalRecord, get_removal_time, get_repeated_serial, is_removal_overridden};
 use self::roster::RosterClient;
 pub use self::roster::{Holders, combine_states};
 pub use self::subscribers::IssuedTickets;

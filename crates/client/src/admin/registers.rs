@@ -27,6 +27,13 @@ impl Admin {
         Ok(self.read_registers(METADATA_CHANNEL, vec![get_recovery_marker(channel)]).await?[0].revoked_serial)
     }
 
+    /// Returns whether the roster has lost data, and some subscriber list of `channel` may not be recorded yet.
+    pub async fn is_recovery_pending(&self, channel: StreamId) -> Result<bool, AdminError> {
+        let (gap_serial, recovered_serial) =
+            tokio::try_join!(self.read_gap_serial(), self.read_recovered_serial(channel))?;
+        Ok(gap_serial > Serial(1) && recovered_serial < gap_serial)
+    }
+
     /// Records that every list of `channel` has been recorded since the data loss with `gap_serial`.
     pub(super) async fn complete_recovery(&self, channel: StreamId, gap_serial: Serial) -> Result<(), AdminError> {
         let entries = vec![(get_recovery_marker(channel), Register::removed(gap_serial))];

@@ -21,7 +21,7 @@ pub fn get_removal_time(serial: Serial) -> Option<u32> {
 /// Returns whether a list must repeat its removal up to `serial` after a data loss: the membership service has since acted
 /// without knowing that removal, and no activation outranks it. `get_register` returns the member's fields.
 pub fn is_removal_overridden(serial: Serial, get_register: impl Fn(MemberField) -> Register) -> bool {
-    use MemberField::{Activation, GapSerial, IssuedSerial, RevocableSerial};
+    use MemberField::{Activation, GapSerial, IssuedSerial, RemovedActivation, RevocableSerial};
     let get_serial = |field| get_register(field).revoked_serial;
     let is_unknown = match RemovalRecord::from_register(get_register(MemberField::RemovalRecord)) {
         RemovalRecord::Legacy(_) => false,
@@ -29,7 +29,17 @@ pub fn is_removal_overridden(serial: Serial, get_register: impl Fn(MemberField) 
         RemovalRecord::Outranked(bound) => bound < serial,
     };
     let has_acted = get_serial(IssuedSerial).max(get_serial(RevocableSerial)) >= get_serial(GapSerial);
-    has_acted && is_unknown && get_removal_time(serial).is_none_or(|time| get_serial(Activation).0 <= time)
+    has_acted
+        && is_unknown
+        && get_removal_time(serial)
+            .is_none_or(|time| get_serial(Activation).0 <= time.max(get_serial(RemovedActivation).0))
+}
+
+/// Returns the serial that a list revokes for an overridden removal, after it has restored the record and then read
+/// the fields that `get_register` returns.
+pub fn get_repeated_serial(get_register: impl Fn(MemberField) -> Register) -> Serial {
+    let serials = [MemberField::IssuedSerial, MemberField::GapSerial].map(|field| get_register(field).revoked_serial);
+    serials.into_iter().fold(get_register(MemberField::Subscriber).get_next_serial(), Serial::max)
 }
 
 /// The latest removal of a subscriber by an administrator. Its **bound** is both its Unix time and the lowest serial that it revokes.
@@ -124,6 +134,27 @@ impl RosterClient {
             }
         }
         Ok(groups)
+    }
+
+    /// Records the activations of `ids` that are dated after `clock_serial`, which a removal follows. Returns those entries.
+    pub async fn record_removed_activations(
+        &self,
+        timeout: Duration,
+        channel: StreamId,
+        ids: &[SubscriberId],
+        clock_serial: Serial,
+    ) -> Result<Vec<(SubscriberId, Register)>, AdminError> {
+        let keys = ids.iter().map(|id| MemberField::Activation.get_key(*id)).collect();
+        let activations = self.read_registers(timeout, MemberField::Activation.get_table(channel), keys).await?;
+        let early = ids.iter().zip(activations).filter(|(_, activation)| activation.revoked_serial > clock_serial);
+        let entries = Vec::from_iter(early.map(|(id, activation)| {
+            (MemberField::RemovedActivation.get_key(*id), Register::removed(activation.revoked_serial))
+        }));
+        // Only a recovery needs them, so a full roster does without.
+        match self.write_registers(timeout, channel, entries.clone()).await {
+            Err(error) if error.is_roster_full() => Ok(Vec::new()),
+            result => result.map(|()| entries),
+        }
     }
 
     /// Writes those of `entries` that a full roster has room for, and returns the keys of the others. Those share one

@@ -257,7 +257,10 @@ impl RosterClient {
         // The read of the aliases has supplied the nodes' times. A roster that was rolled back may have an old time too.
         let (time_s, local_time_s) = (self.get_corrected_time().await?.as_secs(), get_now().wall.0);
         let clock_serial = get_clock_serial(UnixTime(local_time_s.clamp(time_s, time_s + MAX_CLOCK_LEAD_S)));
-        let groups = self.record_removals(timeout, channel.canonical, ids.clone(), clock_serial).await?;
+        let (groups, removed_activations) = tokio::try_join!(
+            self.record_removals(timeout, channel.canonical, ids.clone(), clock_serial),
+            self.record_removed_activations(timeout, channel.canonical, &ids, clock_serial)
+        )?;
         // The state makes an interruption after this step visible.
         let announce_removal = |(id, register)| (id, Register { state: SubscriberState::Removing, ..register });
         let announcements = known_registers.into_iter().map(announce_removal).collect();
@@ -275,6 +278,7 @@ impl RosterClient {
         }
         let max_serial = registers.values().map(|register| register.revoked_serial).max().unwrap_or_default();
         self.wait_for_removal_serial(max_serial).await?;
+        registers.extend(removed_activations);
         Ok(registers)
     }
 

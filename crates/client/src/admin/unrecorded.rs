@@ -11,18 +11,27 @@ use blindrelay_roster::register::{CLOCK_REMOVAL_KEY, METADATA_CHANNEL};
 use blindrelay_roster::tables::Table;
 
 use super::roster::RosterClient;
-use super::{Admin, AdminError, Register, SubscriberState};
+use super::{Admin, AdminError, MemberField, Register, SubscriberState};
 
 impl Admin {
     /// Like [`read_registers`](Self::read_registers), but a removal that has stored only its bound shows as
-    /// [`SubscriberState::Removing`], as it does to an issue.
+    /// [`SubscriberState::Removing`], as it does to an issue. So does one that was delayed past a link of the membership service.
     pub async fn read_subscriber_registers(
         &self,
         channel: StreamId,
         ids: Vec<SubscriberId>,
     ) -> Result<Vec<Register>, AdminError> {
         let bounds = self.read_registers(Table::RemovalBounds.get_id(channel), ids.clone()).await?;
-        let mut registers = self.read_registers(channel, ids).await?;
+        let mut registers = self.read_registers(channel, ids.clone()).await?;
+        let removed = ids.iter().zip(&mut registers).filter(|(_, register)| register.state == SubscriberState::Removed);
+        let (keys, removed): (_, Vec<_>) =
+            removed.map(|(id, register)| (MemberField::IssuedSerial.get_key(*id), register)).unzip();
+        let issued = self.read_registers(MemberField::IssuedSerial.get_table(channel), keys).await?;
+        for (register, issued) in removed.into_iter().zip(issued) {
+            if issued.revoked_serial > register.revoked_serial {
+                register.state = SubscriberState::Removing;
+            }
+        }
         for (register, bound) in registers.iter_mut().zip(bounds) {
             if bound.revoked_serial > register.revoked_serial {
                 register.state = SubscriberState::Removing;

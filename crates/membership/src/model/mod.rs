@@ -19,7 +19,7 @@ const VOIDS_EARLIER_LINKS: &str = "a confirmed lapse, replacement or removal voi
 const STAYS_REMOVED: &str = "without a newer activation, no link plays after a confirmed lapse or removal";
 const ADMITS_MEMBER: &str = "an activation that has followed every lapse and removal admits the member";
 const KEEPS_LINK: &str = "the link of the newest activation or replacement stays valid";
-const LISTS_HOLDER: &str = "the holder of a valid link is not recorded as removed";
+const LISTS_HOLDER: &str = "the holder of a valid link does not count as removed";
 const FINISHES: &str = "every task has finished";
 
 /// The Unix time at the start.
@@ -211,7 +211,8 @@ fn recovery_in_any_order_keeps_every_property() {
     let replacement = create_replacement(NOW - 750, NOW - 750);
     let [active, lapsed, renewed, removed, readmitted] = list_histories();
     let replaced = vec![active[0], replacement, create_activation(NOW - 700, NOW - 700)];
-    for history in [active, lapsed, renewed, removed, readmitted, replaced] {
+    let removed_early = vec![create_activation(NOW - 700, NOW - 900), (Task::Removal, NOW - 800)];
+    for history in [active, lapsed, renewed, removed, readmitted, replaced, removed_early] {
         let mut events = history.iter().filter(|(task, _)| matches!(task, Task::Request(SetStatus(..))));
         let resent_event = (events.next_back().unwrap().0, NOW + 1);
         for list_index in 1..=history.len() {

@@ -46,15 +46,15 @@ impl Actor {
 pub struct State {
     design: Design,
     record: Record,
-    /// The subscriber's register in the administrator's list.
-    listed: Register,
+    /// The fields when the administrator's list last copied them.
+    listed: Record,
     actors: Vec<Actor>,
 }
 
 impl State {
     pub fn new<'a>(design: Design, tasks: impl Iterator<Item = &'a TimedTask>) -> Self {
         let actors = tasks.map(|&task| create_actor(task)).collect();
-        Self { design, record: Record::default(), listed: Register::default(), actors }
+        Self { design, record: Record::default(), listed: Record::default(), actors }
     }
 
     pub fn describe(&self) -> String {
@@ -84,9 +84,9 @@ impl State {
             (Task::Request(operation), Design::Release04) => Some(Process::LeaseRequest(LeaseRequest::new(operation))),
             (Task::Removal, Design::Records) => Some(Process::Removal(RemovalStage::WriteRecord(Serial(clock_time)))),
             (Task::Removal, Design::Release04) => Some(Process::LeaseRemoval(self.record.get_subscriber(), 0)),
-            (Task::Recovery, _) => Some(Process::Restoration(self.listed)),
+            (Task::Recovery, _) => Some(Process::Recovery(self.listed, 0, Serial(0))),
             (Task::Listing, _) => {
-                self.listed = self.record.get_subscriber();
+                self.listed = self.record;
                 None
             }
             (Task::DataLoss, _) => {
@@ -228,7 +228,11 @@ impl State {
     }
 
     pub fn lists_holder(&self) -> bool {
-        self.record.get_subscriber().state != SubscriberState::Removed || self.iterate_holders().next().is_none()
+        // `subscriber sync` reads both.
+        let register = self.record.get_subscriber();
+        register.state != SubscriberState::Removed
+            || self.record.get_value(MemberField::IssuedSerial) > register.revoked_serial.0
+            || self.iterate_holders().next().is_none()
     }
 }
 

@@ -78,3 +78,63 @@ fn stale_list_repeats_no_lapse_that_the_surviving_roster_has_undone() {
     record_local_list(&cluster, "ada ben");
     assert_eq!(service.set_status("ada", "active", 200), "active");
 }
+
+#[test]
+fn expired_subscriber_gets_no_link_after_the_recovery() {
+    let mut cluster = start_cluster(1);
+    let service = Instance::start(&cluster, "");
+    issue_ticket(&cluster, "add --valid-for 2s", "ada");
+    let expiry = get_now().wall.0 + 2;
+    lose_database(&mut cluster, None);
+    wait_until(|| get_now().wall.0 > expiry, String::new);
+    record_local_list(&cluster, "ada");
+    assert_eq!(service.get_link("ada"), Err("member_lapsed".into()));
+}
+
+#[test]
+fn recovery_keeps_early_activations_removed_and_readmitted_members_active() {
+    for order in [["events", "first", "second"], ["events", "second", "first"], ["first", "second", "events"]] {
+        let mut cluster = start_cluster(1);
+        let service = Instance::start(&cluster, "");
+        let events = [("early", get_now().wall.0 + 300), ("readmitted", 100)];
+        let send_events = || events.map(|(name, time)| service.set_status(name, "active", time));
+        send_events();
+        let other = cluster.copy_files();
+        events.iter().for_each(|(name, _)| remove_subscriber(&cluster, name));
+        issue_ticket(&other, "readmit", "readmitted");
+        lose_database(&mut cluster, None);
+        for step in order {
+            match step {
+                "events" => _ = send_events(),
+                "first" => _ = record_local_list(&cluster, "early readmitted"),
+                _ => _ = record_local_list(&other, "early readmitted"),
+            }
+        }
+        assert_eq!(send_events(), ["lapsed", "active"], "{order:?}");
+    }
+}
+
+#[test]
+fn replacement_before_the_lists_must_be_repeated() {
+    let mut cluster = start_cluster(1);
+    let service = Instance::start(&cluster, "");
+    issue_ticket(&cluster, "add", "ada");
+    lose_database(&mut cluster, None);
+    assert_eq!(service.replace_link("ada", 100), Err("unconfirmed".into()));
+    record_local_list(&cluster, "ada");
+    assert!(service.replace_link("ada", 100).is_ok());
+    cluster.run_command(&prepare_sync(&cluster, "ada", ""));
+    assert_eq!(service.replace_link("ben", 100), Err("unknown_member".into()));
+}
+
+#[test]
+fn publisher_that_outlasts_a_second_loss_lapses_nobody() {
+    let mut cluster = start_cluster(1);
+    let (service, _publisher) = (Instance::start(&cluster, ""), cluster.start_publisher(""));
+    for _ in 0..2 {
+        lose_database(&mut cluster, None);
+        cluster.wait_for_status(|status| status["channel"]["state"] == "live");
+        assert_eq!(service.set_status("ada", "active", 100), "active");
+        assert!(is_link_admitted_now(&cluster, &service.get_link("ada").unwrap()));
+    }
+}

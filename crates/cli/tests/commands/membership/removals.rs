@@ -1,6 +1,6 @@
 //! The commands' removals and tickets beside the service, and what a member costs the roster.
 
-use blindrelay_client::admin::Register;
+use blindrelay_client::admin::{MemberField, Register};
 use blindrelay_client::store::{PrivateKey, Record};
 use blindrelay_net::{Socket, get_now};
 use blindrelay_proto::{Serial, StreamId, SubscriberId};
@@ -137,4 +137,19 @@ fn full_roster_applies_every_lapse_and_removal() {
     }
     handle.stop();
     server.join().unwrap().unwrap();
+}
+
+/// A command that was delayed past an activation has revoked less than the link's serial.
+#[test]
+fn sync_removes_a_holder_whose_register_says_removed() {
+    let cluster = start_cluster(1);
+    issue_ticket(&cluster, "add", "ben");
+    let admin = connect_admin(&cluster, "administrator.key");
+    let (channel, id) = (admin.get_channel("news"), admin.list_pseudonyms("ada@example.org").unwrap()[0]);
+    for (field, value) in [(MemberField::Subscriber, 6), (MemberField::IssuedSerial, 7)] {
+        let entries = vec![(field.get_key(id), field.create_entry(value).1)];
+        block_on(admin.write_registers(field.get_table(channel), entries)).unwrap();
+    }
+    assert_eq!(cluster.run_json(&crate::recovery::prepare_sync(&cluster, "ben", "--yes"))["removed_count"], 1);
+    assert!(block_on(admin.read_registers(channel, vec![id])).unwrap()[0].revoked_serial >= Serial(7));
 }

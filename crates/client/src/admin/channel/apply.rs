@@ -5,7 +5,7 @@ use blindrelay_proto::{Serial, UnixTime};
 use super::error::Outcome::{RemovalUnconfirmed, TicketsPending};
 use super::error::{ChannelError, Result, WithOutcome};
 use super::issue::{TicketSink, apply_issue};
-use super::overridden::find_overridden_ids;
+use super::overridden::{repeat_overridden_removals, restore_member_fields};
 use super::removal::remove_names;
 use super::session::{ChannelAdmin, LOCK_TIMEOUT};
 use super::sync_plan::SyncPlan;
@@ -24,14 +24,13 @@ pub async fn apply_plan<'a>(
     let SyncPlan { changes, comparison, names, unnamed_removals, .. } = plan;
     let removed_names = [&changes.absent_names[..], &changes.repeated_names].concat();
     let removed_ids: Vec<_> = changes.absent_ids.iter().chain(&changes.repeated_ids).copied().collect();
+    if plan.is_recovery {
+        restore_member_fields(admin, list, comparison.gap_serial).await.with_outcome(RemovalUnconfirmed)?;
+    }
     let removals = remove_names(channel, &removed_names, &removed_ids).await?;
     comparison.restore_registers(admin, list).await.with_outcome(RemovalUnconfirmed)?;
-    // A request to the membership service may have come between the planning and the restoration.
-    let listed_ids = list.registers.keys().copied();
-    let overridden_ids =
-        find_overridden_ids(admin, list, comparison.gap_serial, listed_ids).await.with_outcome(RemovalUnconfirmed)?;
-    let late_removals = admin.remove_pseudonyms(list.get_channel(), &Vec::from_iter(overridden_ids)).await;
-    let late_removals = late_removals.with_outcome(RemovalUnconfirmed)?;
+    let late_removals =
+        repeat_overridden_removals(admin, list, comparison.gap_serial).await.with_outcome(RemovalUnconfirmed)?;
     if comparison.gap_serial > Serial(0) {
         let spellings: Vec<_> = list.entries.values().flat_map(|entry| &entry.spellings).collect();
         admin.record_spellings(list.get_channel(), &spellings).await.with_outcome(TicketsPending)?;
@@ -51,12 +50,12 @@ pub async fn apply_plan<'a>(
     }
     let change = |list: &mut SubscriberList| {
         removals.record_in_list(list, false);
-        late_removals.iter().for_each(|(id, register)| list.merge_register(*id, *register));
         // The list learns the names of members whom another administrator added, and every removal.
         changes.unchanged_names.iter().for_each(|name| _ = list.insert_entry(name));
         for (name, record) in names.iter().zip(&comparison.records) {
-            list.record_register(name, record.id, record.register);
+            list.record_register(name, record.id, *late_removals.get(&record.id).unwrap_or(&record.register));
         }
+        late_removals.iter().for_each(|(id, register)| list.merge_register(*id, *register));
         let aliases = comparison.records.iter().flat_map(|record| &record.aliases);
         aliases.chain(unnamed_removals).for_each(|(id, register)| list.merge_register(*id, *register));
         comparison.suspensions.record_in_list(list);

@@ -94,7 +94,7 @@ impl Comparison {
         let overridden_ids =
             find_overridden_ids(admin, list, gap_serial, records.iter().map(|record| record.id)).await?;
         for record in records.iter_mut().filter(|record| overridden_ids.contains(&record.id)) {
-            (record.standing, record.repair, record.is_disputed) = (Standing::RemovalLost, Repair::Removal, false);
+            record.standing = Standing::RemovalLost;
         }
         let is_recovery_pending =
             gap_serial > UPGRADE_GAP_SERIAL && admin.read_recovered_serial(channel).await? < gap_serial;
@@ -111,7 +111,7 @@ impl Comparison {
         admin.restore_registers(list.get_channel(), self.gap_serial, registers).await
     }
 
-    /// Returns the roster's removals of the pseudonyms that no record has.
+    /// Returns the roster's removals of the pseudonyms that no record has, including the incomplete ones.
     pub async fn read_unnamed_removals(
         &self,
         admin: &Admin,
@@ -120,8 +120,10 @@ impl Comparison {
         let named_ids: HashSet<_> = self.records.iter().flat_map(SubscriberRecord::iterate_ids).collect();
         let mut ids = admin.list_recorded_ids(list.get_channel()).await?;
         ids.retain(|id| !named_ids.contains(id));
-        let registers = admin.read_registers(list.get_channel(), ids.clone()).await?;
-        Ok(ids.into_iter().zip(registers).filter(|(_, register)| register.state == SubscriberState::Removed).collect())
+        let registers = admin.read_subscriber_registers(list.get_channel(), ids.clone()).await?;
+        let is_removal =
+            |register: &Register| matches!(register.state, SubscriberState::Removed | SubscriberState::Removing);
+        Ok(ids.into_iter().zip(registers).filter(|(_, register)| is_removal(register)).collect())
     }
 
     /// Returns the pseudonyms whose removal the roster lacks, other than those that the records restore.
@@ -137,8 +139,7 @@ impl Comparison {
             list.registers.keys().copied().filter(|id| !named_ids.contains(id) && !id.is_suspension_key()).collect();
         let registers = admin.read_registers(list.get_channel(), ids.clone()).await?;
         let is_lost = |(id, stored): &(_, Register)| list.get_register(id).revoked_serial > stored.revoked_serial;
-        let mut lost_ids = find_overridden_ids(admin, list, self.gap_serial, ids.iter().copied()).await?;
-        lost_ids.extend(ids.into_iter().zip(registers).filter(is_lost).map(|(id, _)| id));
+        let mut lost_ids: BTreeSet<_> = ids.into_iter().zip(registers).filter(is_lost).map(|(id, _)| id).collect();
         // A removal from a directory that lacked a spelling has missed the tickets of the release 0.1.0 for it.
         for record in &self.records {
             if self.gap_serial > Serial(0) && record.has_canonical_removal() {

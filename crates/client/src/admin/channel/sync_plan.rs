@@ -112,7 +112,7 @@ pub async fn plan_sync<'a>(
     policy: SyncPolicy,
 ) -> Result<SyncPlan<'a>> {
     let ChannelAdmin { admin, list, .. } = channel;
-    let holders = read_holders(channel, policy.records_local_list).await?;
+    let mut holders = read_holders(channel, policy.records_local_list).await?;
     let names = list_compared_names(list, members);
     let mut comparison = Comparison::read_records(admin, list, &names).await.with_outcome(HoldersUnknown)?;
     let member_names = &names[..members.len()];
@@ -121,7 +121,11 @@ pub async fn plan_sync<'a>(
     if policy.confirms_suspended_tickets {
         comparison.suspensions.confirm_tickets(&mut comparison.records[..members.len()]);
     }
-    let unnamed_removals = comparison.read_unnamed_removals(admin, list).await.with_outcome(HoldersUnknown)?;
+    let mut unnamed_removals = comparison.read_unnamed_removals(admin, list).await.with_outcome(HoldersUnknown)?;
+    let incomplete = unnamed_removals.extract_if(.., |(_, register)| register.state != SubscriberState::Removed);
+    holders.subscribers.extend(incomplete.map(|(id, _)| (id, SubscriberState::Unknown)));
+    holders.subscribers.sort_unstable();
+    holders.subscribers.dedup_by_key(|(id, _)| *id);
     let is_recovery = policy.records_local_list && comparison.gap_serial > UPGRADE_GAP_SERIAL;
     let (changes, mut issue) = classify_names(list, members, &names, &comparison.records, &holders, is_recovery);
     if !policy.readmits_members {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use blindrelay_net::get_now;
 use blindrelay_proto::{Serial, Trust, UnixTime};
+use futures_util::future::try_join_all;
 
 use self::ListedState::{Expired, IssuerRevoked, Unverified};
 use super::comparison::Comparison;
@@ -12,6 +13,9 @@ use super::record::SubscriberRecord;
 use super::standing::Standing;
 use crate::admin::{Admin, AdminError, Renewal};
 use crate::store::{SubscriberEntry, SubscriberList};
+
+/// Each `subscriber add` gives another expiry, and the roster's client merges concurrent requests.
+const MAX_CONCURRENT_GROUP_COUNT: usize = 4096;
 
 /// The state that a listing shows for a subscriber.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -152,7 +156,8 @@ pub(super) async fn find_expired_names<'a>(
 }
 
 /// Records the list's tickets from before a data loss as renewals, for those of `names` who have had an issue since:
-/// that issue may have passed for a first one. `names` are the leading names of `comparison`.
+/// that issue may have passed for a first one. All are also recorded under the serial 0, by which the membership service
+/// limits a link if it finds no other expiry. `names` are the leading names of `comparison`.
 pub(super) async fn restore_ticket_expiries(
     admin: &Admin,
     list: &SubscriberList,
@@ -173,10 +178,16 @@ pub(super) async fn restore_ticket_expiries(
             if (next_serial..gap_issue).contains(&serial) && !is_expired(expiry) {
                 groups.entry((issuer, expiry)).or_default().push((record.id, next_serial));
             }
+            if serial >= next_serial {
+                groups.entry((issuer, expiry)).or_default().push((record.id, Serial(0)));
+            }
         }
     }
-    for ((issuer, expiry), subscribers) in groups {
-        admin.restore_renewals(list.get_channel(), issuer, &subscribers, expiry).await?;
+    for chunk in Vec::from_iter(groups).chunks(MAX_CONCURRENT_GROUP_COUNT) {
+        let restorations = chunk.iter().map(|((issuer, expiry), subscribers)| {
+            admin.restore_renewals(list.get_channel(), *issuer, subscribers, *expiry)
+        });
+        try_join_all(restorations).await?;
     }
     Ok(())
 }
