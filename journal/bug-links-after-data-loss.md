@@ -19,7 +19,7 @@ A model that tested the fix then found these:
 | --- | --- |
 | A replacement that was resent before the lists got a final 404, and the imported link played | It gets 503 until the recovery is complete |
 | A resent activation from a site whose clock was ahead undid the removal that had followed it | The removal stores that activation's time in the channel, and lists keep it |
-| A second loss with a running publisher lapsed every member | The revocation of the earlier serials is marked as readmitted too |
+| A second loss with a running publisher lapsed every member | The revocation of the earlier serials is marked as readmitted too, and `sync` reads that mark |
 | Events before the lists discarded a readmission, and a list before the events removed a renewed member | Lists restore removals and readmissions as records with their original times, instead of removing anew |
 
 It also found that the upgrade voids members' links and tickets from before a loss that 0.4.0 has recovered. That stays: the replaced ones are among them, and nothing tells them apart.

@@ -17,5 +17,8 @@ The other way round, a lapse that was delayed beyond its lease voided a newer li
 **Fix.** [Explicit records](removal-records.md) replace the inference and the lease. A removal without a time counts as one just before the service's first start.
 The service compares times with the roster's.
 
+A model that tested the fix found that a command of 0.4.0 could still be undone by an early activation. Its bound now counts as a record if it follows the service's first start.
+It also found that a command whose clock is ahead refuses a renewal that is dated within that lead. That stays: the same inputs arise from a slow roster and an older event, so the removal wins.
+
 **Tests.** The model's `release_0_4_fails_in_races_that_the_records_pass`, `event_time_is_compared_with_the_rosters_clock`, `membership::interleavings` and `membership::removals`.
 `membership::upgrade` opens a roster of 0.4.0 with members of 14 histories.

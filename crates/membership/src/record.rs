@@ -132,8 +132,10 @@ impl Record {
         let time = get_removal_time(serial).unwrap_or(start_time.saturating_sub(1));
         let bound = Serial(time).max(record.get_next_bound());
         let time = time.max(removed_activation_time);
+        // A command of 0.4.0 may still write one after the upgrade.
+        let is_old_record = matches!(record, RemovalRecord::Legacy(bound) if bound.0 < start_time);
         // Without a record, only the times order it and an activation. A list restores a lost removal at any time.
-        let is_outranked = (matches!(record, RemovalRecord::Legacy(_)) || serial.0 < self.get_value(GapSerial))
+        let is_outranked = (is_old_record || serial.0 < self.get_value(GapSerial))
             && self.get_value(Activation) > time.max(self.get_value(LegacyEarlyActivation));
         (!is_outranked).then_some(Removal { time, bound })
     }

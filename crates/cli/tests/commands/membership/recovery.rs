@@ -131,9 +131,13 @@ fn replacement_before_the_lists_must_be_repeated() {
 fn publisher_that_outlasts_a_second_loss_lapses_nobody() {
     let mut cluster = start_cluster(1);
     let (service, _publisher) = (Instance::start(&cluster, ""), cluster.start_publisher(""));
+    issue_ticket(&cluster, "add", "ben");
     for _ in 0..2 {
         lose_database(&mut cluster, None);
-        cluster.wait_for_status(|status| status["channel"]["state"] == "live");
+        // A new viewer plays only once the publisher has restored its revocations.
+        assert!(is_link_admitted_now(&cluster, &cluster.read_file("ben")));
+        record_local_list(&cluster, "ada ben");
+        cluster.run_command(&prepare_sync(&cluster, "ada ben", "--yes"));
         assert_eq!(service.set_status("ada", "active", 100), "active");
         assert!(is_link_admitted_now(&cluster, &service.get_link("ada").unwrap()));
     }

@@ -153,3 +153,20 @@ fn sync_removes_a_holder_whose_register_says_removed() {
     assert_eq!(cluster.run_json(&crate::recovery::prepare_sync(&cluster, "ben", "--yes"))["removed_count"], 1);
     assert!(block_on(admin.read_registers(channel, vec![id])).unwrap()[0].revoked_serial >= Serial(7));
 }
+
+#[test]
+fn removal_by_a_command_of_release_0_4_outranks_an_early_activation() {
+    let cluster = start_cluster(1);
+    let service = Instance::start(&cluster, "");
+    service.process.wait_for_stderr("serving");
+    let time = get_now().wall.0;
+    service.set_status("ada", "active", time + 300);
+    let admin = connect_admin(&cluster, "administrator.key");
+    let (channel, id) = (admin.get_channel("news"), admin.list_pseudonyms("ada@example.org").unwrap()[0]);
+    let serial = Serial(time.try_into().unwrap());
+    let record = (MemberField::RemovalRecord, blindrelay_client::admin::RemovalRecord::Legacy(serial).to_register());
+    for (field, register) in [record, MemberField::Subscriber.create_entry(serial.0)] {
+        block_on(admin.write_registers(field.get_table(channel), vec![(id, register)])).unwrap();
+    }
+    assert_eq!(service.get_link("ada"), Err("member_lapsed".into()));
+}

@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, HashSet};
 use blindrelay_proto::{Serial, SubscriberId};
 
 use super::migration::{Suspensions, UPGRADE_GAP_SERIAL, apply_migrated_removal};
-use super::overridden::find_overridden_ids;
+use super::overridden::{apply_service_readmissions, find_overridden_ids};
 use super::record::{Repair, SubscriberRecord};
 use super::standing::Standing;
 use crate::admin::{Admin, AdminError, Register, SubscriberState};
@@ -45,7 +45,8 @@ impl Comparison {
         let stored_gap_serial = admin.read_gap_serial().await?;
         let gap_serial = stored_gap_serial.max(list.gap_serial);
         let id_groups = names.iter().map(|name| admin.list_pseudonyms(name.as_ref())).collect::<Result<Vec<_>, _>>()?;
-        let registers = admin.read_subscriber_registers(channel, id_groups.concat()).await?;
+        let mut registers = admin.read_subscriber_registers(channel, id_groups.concat()).await?;
+        let readmitted_ids = apply_service_readmissions(admin, channel, &id_groups.concat(), &mut registers).await?;
         let mut records = Vec::with_capacity(names.len());
         let mut offset = 0;
         let mut suspensions = Suspensions::default();
@@ -57,6 +58,9 @@ impl Comparison {
                 suspensions.add_candidates(records.len(), entry, &ids, stored);
             }
             let mut record = SubscriberRecord::new(list, entry, &ids, stored, gap_serial);
+            if record.repair == Repair::None && readmitted_ids.contains(&record.id) {
+                record.repair = Repair::Merge;
+            }
             if !record.has_removal_serial && entry.is_some_and(|entry| entry.is_removed) {
                 apply_migrated_removal(&mut record, list, stored, gap_serial);
             }

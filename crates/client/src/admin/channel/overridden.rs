@@ -44,6 +44,28 @@ fn precedes_loss(list: &SubscriberList, id: &SubscriberId, state: SubscriberStat
         && (Serial(1)..gap_serial).contains(&listed.revoked_serial)
 }
 
+/// Makes those of the `registers` of `ids` active that a publisher has restored together with the service's readmission.
+/// Returns their IDs.
+pub(super) async fn apply_service_readmissions(
+    admin: &Admin,
+    channel: StreamId,
+    ids: &[SubscriberId],
+    registers: &mut [Register],
+) -> Result<BTreeSet<SubscriberId>, AdminError> {
+    let is_restored =
+        |register: &Register| register.state == SubscriberState::Unknown && register.revoked_serial > Serial(0);
+    let restored: Vec<_> = ids.iter().zip(registers).filter(|(_, register)| is_restored(register)).collect();
+    let keys = restored.iter().map(|(id, _)| MemberField::ReadmittedSerial.get_key(**id)).collect();
+    let mut readmitted_ids = BTreeSet::new();
+    for ((id, register), readmitted) in restored.into_iter().zip(admin.read_registers(channel, keys).await?) {
+        if readmitted.revoked_serial == register.revoked_serial {
+            register.state = SubscriberState::Active;
+            readmitted_ids.insert(*id);
+        }
+    }
+    Ok(readmitted_ids)
+}
+
 /// Restores the readmissions of `list` as outranked records, and the activations that its removals have followed.
 pub(super) async fn restore_member_fields(
     admin: &Admin,
