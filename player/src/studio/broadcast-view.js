@@ -34,7 +34,7 @@ export class BroadcastView {
   mode = "idle";
   #stateName = "ready";
   /** Whether this publisher has had the channel. */
-  #hasChannel = false;
+  hasChannel = false;
   /**
    * An end that no relay has confirmed yet. If the stopped publisher gets no confirmation, another one is started, only
    * to be stopped as soon as it has the channel.
@@ -81,7 +81,7 @@ export class BroadcastView {
 
   /** Whether the audience gets the program, or does as soon as an interruption is over. */
   get isOnAir() {
-    return this.mode === "live" && this.#hasChannel;
+    return this.mode === "live" && this.hasChannel;
   }
 
   /**
@@ -118,7 +118,7 @@ export class BroadcastView {
     if (isEnded) {
       return void this.#setIdle(name, false);
     }
-    this.#hasChannel ||= incarnationNumber !== undefined;
+    this.hasChannel ||= incarnationNumber !== undefined;
     this.showState(name === "standby" ? "starting" : name);
   }
 
@@ -166,7 +166,7 @@ export class BroadcastView {
   }
 
   #endBroadcast() {
-    const [hasChannel, isOnAir] = [this.#hasChannel, this.isOnAir];
+    const [hasChannel, isOnAir] = [this.hasChannel, this.isOnAir];
     const stateName = isOnAir ? "ended" : "ready";
     this.#pendingEnd = {
       stateName,
@@ -201,7 +201,7 @@ export class BroadcastView {
    * @param {boolean} isCompleted As in `onEnd`.
    */
   #setIdle(stateName, isCompleted) {
-    [this.mode, this.#hasChannel] = ["idle", false];
+    [this.mode, this.hasChannel] = ["idle", false];
     this.#endDialog.close();
     const saving = Promise.all([updateSession({ mode: "idle", liveTime: undefined }), this.onEnd(isCompleted)]);
     this.showState(stateName);

@@ -124,7 +124,7 @@ function updatePage() {
   const audioProblem = isSuspended ? "The audience gets no sound. Connect a speaker, and click on this page." : "";
   setText("notice", `${devices.problem} ${audioProblem}`.trim());
   setText("storage-notice", hasStorageFailure() ? STORAGE_NOTICE : "");
-  texts.updateView(broadcast.isOnAir, broadcast.mode !== "idle");
+  texts.updateView(broadcast.isOnAir, broadcast.hasChannel);
   broadcast.updateExplanation();
   guest.updateView();
   program.updatePreview();
@@ -158,7 +158,7 @@ function handleEvent(event) {
 }
 
 broadcast.onStart = () => {
-  notes.applyNotes();
+  notes.setHasBroadcast(true);
   questions.applyMutes();
 };
 broadcast.onEnd = (/** @type {boolean} */ isCompleted) => {
@@ -168,7 +168,7 @@ broadcast.onEnd = (/** @type {boolean} */ isCompleted) => {
   }
   notes.hideQuestion();
   showNotes();
-  return notes.saveNotes();
+  return notes.setHasBroadcast(false);
 };
 broadcast.describeAnnouncement = () => texts.describeAnnouncement();
 broadcast.onChange = () => {

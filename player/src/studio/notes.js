@@ -19,6 +19,8 @@ export class Notes {
   questions = [];
   /** @type {Question["asker"][]} */
   mutedAskers = [];
+  /** Without a broadcast, a publisher exists only to state an end, and must not send the next one's texts. */
+  #hasBroadcast = false;
   #worker;
 
   /** @param {StudioWorker} worker */
@@ -34,6 +36,15 @@ export class Notes {
     [this.title, this.titleDraft] = [this.titleDraft ?? this.title, undefined];
   }
 
+  /**
+   * Returns whether the notes are on disk.
+   * @param {boolean} hasBroadcast
+   */
+  setHasBroadcast(hasBroadcast) {
+    this.#hasBroadcast = hasBroadcast;
+    return this.applyNotes();
+  }
+
   hideQuestion() {
     this.questions.forEach((question) => (question.isShown = false));
   }
@@ -42,7 +53,9 @@ export class Notes {
   applyNotes() {
     const shownText = this.questions.find(({ isShown }) => isShown)?.text;
     const startTimeMs = Date.parse(this.startTime) || undefined;
-    this.#worker.callMethod("setInfo", this.title, startTimeMs, this.acceptsQuestions, shownText);
+    if (this.#hasBroadcast) {
+      this.#worker.callMethod("setInfo", this.title, startTimeMs, this.acceptsQuestions, shownText);
+    }
     return this.saveNotes();
   }
 

@@ -25,7 +25,7 @@ export const STATE_TEXTS = {
     "It lacks WebCodecs or WebAssembly. Use a current Chrome, Edge or Firefox on a computer.",
   ],
   failed: ["This page has failed", "Nothing is broadcast. Reload the page to go live again."],
-  ready: ["Off air", "Only you see this preview."],
+  ready: ["Off air", "The audience does not see this preview."],
   starting: ["Connecting", "The audience gets nothing yet."],
   occupied: [
     "Another broadcast is running on this channel",
