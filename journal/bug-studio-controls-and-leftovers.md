@@ -12,3 +12,6 @@ A model that tested the pages found these.
 | A reload lost a title that was being typed | It was stored when its field was left | Each keystroke is stored. The audience still gets it only when the field is left |
 
 `player/tests/studio-guest.test.js`, with real pointer events, and `studio-broadcast.test.js` show them.
+
+A model that tested these fixes found three gaps, which the same files now cover. In one column an arriving question moved "Take off air", so the guest's panel now comes before the questions.
+A reload published a half-typed title, which now returns only to its field. A shared screen showed an unsent caption or title, which are now masked like a password.

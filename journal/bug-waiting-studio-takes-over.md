@@ -11,3 +11,10 @@ The cost: after a publisher has crashed, a studio in another browser profile nee
 already waited lost, because a colleague who presses **Go live** during the other's reload would replace it unasked. A timeout lost, because it takes silence for an end again.
 
 The first test of `player/tests/studio-broadcast.test.js` shows it.
+
+A model that tested this fix found two faults in it, which the next two tests of that file show.
+
+- The studio called a broadcast ended once a relay had confirmed it, but a waiting studio needs the roster's record. That was sent once, at the closing of the links, so a closed tab or a
+  roster outage left the colleague waiting for good. The studio now states its end to the roster at once, reads the confirmation from its probes' replies, and repeats the end until it has both.
+- Seeing its own incarnation as the highest made a studio's takeover immediate for good. So an end that waited for a relay replaced a `publish` that had started meanwhile.
+  The registration now checks at each reply that no other publisher's incarnation is higher.

@@ -131,7 +131,7 @@ function updatePage() {
   const { isPlaying, tracks } = state;
   const videoFormat = unsupportedFormats.video || playback.video.unsupportedCodec;
   const audioFormat = unsupportedFormats.stream ? "" : unsupportedFormats.audio || playback.audio.unsupportedCodec;
-  if (name === "waiting" && playback.video.hasPicture) {
+  if (["waiting", "paused"].includes(name) && !state.hasStarted && playback.video.hasPicture) {
     playback.video.clearPicture();
   }
   document.body.dataset.state = name;

@@ -263,6 +263,18 @@ export class Cluster {
   }
 
   /**
+   * Returns the newest process with the arguments `args`.
+   * @param {string} args
+   */
+  findProcess(args) {
+    const process = this.#processes.findLast(({ child }) => child.spawnargs.slice(1).join(" ") === args);
+    if (!process) {
+      throw new Error(`no process has the arguments "${args}"`);
+    }
+    return process;
+  }
+
+  /**
    * Starts a command of the binary.
    * @param {string[]} args
    */

@@ -5,6 +5,7 @@ import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { REPORTER as EDITOR, launchChromium } from "./call-page.js";
+import { Cluster } from "./cluster.js";
 import { StudioPage, askQuestion, openPlayer, startStudioCluster } from "./studio-page.js";
 
 /** It is several times the silence after which the roster calls a channel vacant. */
@@ -32,7 +33,60 @@ test("a waiting studio starts after the other's end, and not after its interrupt
   await editor.pressButton("Go live again");
   await editor.waitForState("live", "On air");
   await editor.endBroadcast();
+  await editor.page.close();
   await colleague.waitForState("live", "On air");
+});
+
+test("an end that the roster has missed reaches it later", async (context) => {
+  const cluster = await startStudioCluster(context);
+  const editor = (await StudioPage.openStudio(browser, cluster)).closeAfter(context);
+  const colleague = (await StudioPage.openStudio(browser, cluster)).closeAfter(context);
+  await editor.goLive();
+  await colleague.pressButton("Go live");
+  await colleague.waitForState("occupied", "Another broadcast is running on this channel");
+  await cluster.findProcess("-C roster roster").stopProcess();
+  await editor.endBroadcast();
+  await editor.waitForText("#explanation", "Keep this tab open");
+  cluster.startCommand("-C", "roster", "roster");
+  await colleague.waitForState("live", "On air");
+});
+
+test("an end that is delivered late replaces no later publisher", async (context) => {
+  const cluster = new Cluster();
+  context.after(() => cluster.stop());
+  await Object.assign(cluster, { hasStudio: true }).start(1);
+  await cluster.startCallSites();
+  const studio = (await StudioPage.openStudio(browser, cluster)).closeAfter(context);
+  await studio.goLive();
+  // Only browsers lose the relay.
+  const gateway = cluster.relays[0]?.gateway?.child;
+  gateway?.kill("SIGSTOP");
+  await studio.pressButton("End");
+  await studio.pressButton("End the broadcast");
+  await sleep(INTERRUPTION_MS);
+  const publisher = await cluster.startPublisher();
+  gateway?.kill("SIGCONT");
+  await studio.waitForState("ended", "The broadcast has ended");
+  await sleep(1000);
+  assert.equal(publisher.child.exitCode, null);
+});
+
+test("a title that was being typed returns to its field after a reload, and not to the audience", async (context) => {
+  const cluster = await startStudioCluster(context);
+  const studio = (await StudioPage.openStudio(browser, cluster)).closeAfter(context);
+  const player = await openPlayer(context, browser, await cluster.createLink("ada"));
+  await studio.page.fill("#title", "News");
+  await studio.goLive();
+  await studio.page.locator("#title").press("End");
+  await studio.page.keyboard.type(" with Ada");
+  await player.waitForProgress();
+  await studio.reloadPage();
+  await studio.pressButton("Go live again");
+  await studio.waitForText("#title-notice", "press Enter");
+  await player.waitForProgress();
+  assert.equal(await player.page.innerText("#title"), "News");
+  await studio.page.press("#title", "Enter");
+  await player.waitForText("#title", "News with Ada");
 });
 
 test("during an outage the studio claims no caption and no end, and it tells the audience afterwards", async (context) => {

@@ -61,6 +61,14 @@ test("a shared screen shows nothing that is off air, to the audience or to the g
   await studio.pressButton("Share screen");
   await studio.waitForText("#screen", "Stop sharing");
   assert.equal(await playerProbe.waitForScreen(), 0);
+  // The probe cannot tell masked text from text.
+  await studio.page.fill("#title", "A draft");
+  for (const field of await studio.page.locator("#title, #caption").all()) {
+    assert.equal(
+      await field.evaluate((field) => getComputedStyle(field).getPropertyValue("-webkit-text-security")),
+      "disc",
+    );
+  }
   assert.equal(await studio.page.getByRole("button", { name: "Remove all listed" }).count(), 0);
 
   // A shown question is public, and can be hidden again. So the probe must find it.
@@ -102,6 +110,15 @@ test("a second click takes the guest off air, and none puts them back", async (c
 
   await studio.pressButton("Put on air");
   await guest.waitForText("#air", "You are on air");
+  const getButtonTop = () =>
+    studio.page.locator("#put-on-air").evaluate((button) => button.getBoundingClientRect().top + scrollY);
+  const expectedTop = await getButtonTop();
+  await askQuestion(
+    await openPlayer(context, browser, await cluster.createLink("ada")),
+    "Who signed it?",
+    "has received",
+  );
+  assert.equal(await getButtonTop(), expectedTop);
   await studio.page.close();
   await guest.waitForText("#air", "is interrupted");
   assert.doesNotMatch(await guest.page.title(), /On air/);

@@ -137,9 +137,9 @@ impl RosterWatcher {
         self.registration.suspend_takeover();
     }
 
-    /// Returns the channel's highest incarnation, while a majority answers.
-    pub fn get_highest_incarnation(&self, now: Instant) -> Option<Incarnation> {
-        self.registration.get_highest_incarnation().filter(|_| self.has_majority(now))
+    /// Returns whether the registration waits for no other publisher.
+    pub fn is_takeover_immediate(&self) -> bool {
+        self.registration.is_immediate()
     }
 
     /// States whether the publisher sends test data, which never replaces a publisher of media that has not ended.
@@ -346,11 +346,22 @@ impl RosterWatcher {
         self.close_if_ended(endpoint);
     }
 
-    /// Tells the nodes that the publisher has ended, and then does as [`close`](Self::close).
-    pub fn close_after_end(&mut self, endpoint: &mut Endpoint) {
+    /// Tells the nodes that the publisher has ended.
+    pub fn state_end(&mut self, endpoint: &mut Endpoint) {
         if let Some(incarnation) = self.registration.get_incarnation() {
             self.links.broadcast_request(endpoint, &Request::End { incarnation: incarnation.into() });
+            self.registration.discard_media_reports();
         }
+    }
+
+    /// Returns whether a majority has recorded the end since [`state_end`](Self::state_end).
+    pub fn has_recorded_end(&self) -> bool {
+        self.registration.is_without_media()
+    }
+
+    /// Does as [`state_end`](Self::state_end), and then as [`close`](Self::close).
+    pub fn close_after_end(&mut self, endpoint: &mut Endpoint) {
+        self.state_end(endpoint);
         self.close(endpoint);
     }
 

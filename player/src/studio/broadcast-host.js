@@ -2,7 +2,7 @@
 
 /** @import { Content } from "../media/video-encoder.js" */
 /** @import { AirGate } from "./air-gate.js" */
-/** @import { DeliveryReport, PublisherEvent, PublisherStateEvent, Question, StatusReport } from "./messages.js" */
+/** @import { PublisherEvent, PublisherStateEvent, Question, StatusReport } from "./messages.js" */
 /** @import { Publisher } from "./module.js" */
 
 import { followManifest } from "../call/manifest-refresh.js";
@@ -13,7 +13,7 @@ import { BitrateBudget } from "./bitrate-budget.js";
 import { RenditionEncoder } from "./renditions.js";
 
 const STATUS_INTERVAL_MS = 1000;
-const DELIVERY_POLL_INTERVAL_MS = 50;
+const END_POLL_INTERVAL_MS = 50;
 /** A stopped publisher has closed its links by this time. */
 const END_TIMEOUT_MS = 3000;
 /** The roster reports a channel as free 1 s after its publisher's end. So one that is not by this time has one. */
@@ -44,6 +44,8 @@ export class BroadcastHost {
   #videoContent;
   /** @type {MessagePort | undefined} */
   #mixPort;
+  /** @type {Map<number, (isSent: boolean) => void>} */
+  #captionCallbacks = new Map();
   #gate;
 
   /** What the page calls. */
@@ -69,12 +71,7 @@ export class BroadcastHost {
     setMuted: (/** @type {Question["asker"]} */ asker, /** @type {boolean} */ isMuted) =>
       this.runCommand((publisher) => publisher.setMuted(Uint8Array.from(asker), isMuted)),
     takeOver: () => this.runCommand((publisher) => publisher.takeOver()),
-    /** Stops the media at once, and returns whether a relay has confirmed the end. */
-    endBroadcast: () => {
-      this.#setHasProgram(false);
-      this.runCommand((publisher) => publisher.stop());
-      return this.#waitForDelivery(({ hasUnconfirmedEnd }) => !hasUnconfirmedEnd, END_TIMEOUT_MS);
-    },
+    endBroadcast: () => this.#endBroadcast(),
   };
 
   /** @param {AirGate} gate */
@@ -89,6 +86,8 @@ export class BroadcastHost {
   /** @param {Publisher} publisher It replaces one that has ended. */
   setPublisher(publisher) {
     this.#setHasProgram(false);
+    this.#captionCallbacks.forEach((callback) => callback(false));
+    this.#captionCallbacks.clear();
     this.#publisher = publisher;
     this.#statusTime = performance.now() + STATUS_INTERVAL_MS;
     this.#driver.setClient(publisher);
@@ -108,34 +107,30 @@ export class BroadcastHost {
    * Returns whether a relay has confirmed a frame with the caption, which is repeated for `durationMs`.
    * @param {string} text
    * @param {number} durationMs
+   * @returns {Promise<boolean>}
    */
-  async #sendCaption(text, durationMs) {
+  #sendCaption(text, durationMs) {
     if (this.#state.name !== "live") {
       throw "the broadcast is interrupted";
     }
-    this.runCommand((publisher) => publisher.sendCaption(text, durationMs));
-    // The next turn gives the caption to the next frame.
-    this.#driver.runTurn();
-    /** @type {DeliveryReport} */
-    const before = this.#publisher?.getDelivery();
-    const expectedCount = before.deliveredFrameCount + before.pendingFrameCount + 1;
-    return this.#waitForDelivery(({ deliveredFrameCount }) => deliveredFrameCount >= expectedCount, durationMs);
+    const id = Number(this.runCommand((publisher) => publisher.sendCaption(text, durationMs)));
+    return new Promise((resolve) => this.#captionCallbacks.set(id, resolve));
   }
 
-  /**
-   * Returns whether the current publisher's report has satisfied `isDelivered` within `timeoutMs`.
-   * @param {(report: DeliveryReport) => boolean} isDelivered
-   * @param {number} timeoutMs
-   */
-  async #waitForDelivery(isDelivered, timeoutMs) {
-    const [publisher, deadline] = [this.#publisher, performance.now() + timeoutMs];
+  /** Stops the media at once. Returns whether a relay has confirmed the end, and whether the roster has. */
+  async #endBroadcast() {
+    this.#setHasProgram(false);
+    this.runCommand((publisher) => publisher.stop());
+    const [publisher, deadline] = [this.#publisher, performance.now() + END_TIMEOUT_MS];
+    const result = { isConfirmed: false, isRecorded: false };
     while (publisher && publisher === this.#publisher && performance.now() < deadline) {
-      if (isDelivered(publisher.getDelivery())) {
-        return true;
+      [result.isConfirmed, result.isRecorded] = [!publisher.hasUnconfirmedEnd(), !publisher.hasUnrecordedEnd()];
+      if (result.isConfirmed && result.isRecorded) {
+        break;
       }
-      await new Promise((resolve) => setTimeout(resolve, DELIVERY_POLL_INTERVAL_MS));
+      await new Promise((resolve) => setTimeout(resolve, END_POLL_INTERVAL_MS));
     }
-    return false;
+    return result;
   }
 
   /** @param {boolean} hasProgram */
@@ -187,6 +182,9 @@ export class BroadcastHost {
         return this.#program?.uplink.requestKeyframe();
       case "question":
         return postEvents([event]);
+      case "captionResult":
+        this.#captionCallbacks.get(event.captionId)?.(event.isSent);
+        return this.#captionCallbacks.delete(event.captionId);
       case "bitrate":
         return this.#program?.budget.recordEstimate(performance.now(), event.bitsPerSecond);
       case "carrier":

@@ -15,6 +15,9 @@ import { STATE_TEXTS, describeProgram } from "./states.js";
 /** No new publisher helps in these states. */
 const FINAL_STATES = ["access-expired", "credential-revoked", "foreign"];
 
+const UNRECORDED_END_TEXT =
+  "Some servers have not recorded the end. Keep this tab open, so that another studio can start.";
+
 export class BroadcastView {
   /** Is called when `mode` or `isOnAir` may have changed. */
   onChange = () => {};
@@ -36,7 +39,7 @@ export class BroadcastView {
   /** Whether this publisher has had the channel. */
   hasChannel = false;
   /**
-   * An end that no relay has confirmed yet. If the stopped publisher gets no confirmation, another one is started, only
+   * An end that a relay or the roster has not confirmed yet. If the stopped publisher gets no confirmation, another one is started, only
    * to be stopped as soon as it has the channel.
    * @type {{ stateName: string, saving: Promise<unknown>, isRestarted: boolean } | undefined}
    */
@@ -162,7 +165,8 @@ export class BroadcastView {
       const { isMuted, videoKind } = this.#devices.getChoices();
       text = describeProgram(!isMuted && this.#devices.microphone.track !== undefined, videoKind !== undefined);
     }
-    setText("explanation", text);
+    const isRecording = this.#pendingEnd && name !== "ending" && this.#pendingEnd.isRestarted;
+    setText("explanation", isRecording ? `${text} ${UNRECORDED_END_TEXT}` : text);
   }
 
   #endBroadcast() {
@@ -182,16 +186,18 @@ export class BroadcastView {
       return;
     }
     end.isRestarted = false;
-    const [isConfirmed] = await Promise.all([this.#worker.callMethod("endBroadcast"), end.saving]);
+    const [{ isConfirmed, isRecorded }] = await Promise.all([this.#worker.callMethod("endBroadcast"), end.saving]);
     if (end !== this.#pendingEnd) {
       return;
     }
-    if (isConfirmed) {
+    if (isConfirmed && isRecorded) {
       this.#pendingEnd = undefined;
-      this.showState(end.stateName);
     } else {
       end.isRestarted = true;
       this.#worker.callMethod("startPublisher", session.incarnationNumber);
+    }
+    if (isConfirmed) {
+      this.showState(end.stateName);
     }
   }
 

@@ -11,6 +11,7 @@ import { guardButton } from "../call/click-guard.js";
 import { PeerPlayback } from "../call/peer-playback.js";
 import { LinkView } from "../credential/link-view.js";
 import { createElement, getElement, setShown, setText } from "../dom.js";
+import { isExposed } from "../media/exposure.js";
 import { STATE_TEXTS, describeError } from "./states.js";
 
 const INVITE_DAY_COUNT = 7;
@@ -149,8 +150,9 @@ export class GuestView {
     if (!this.#name) {
       return "One guest can join from a link, with nothing to install.";
     }
+    const advice = isExposed() ? "Their messages are hidden while you share." : "Use the messages.";
     const offAirText = this.#program.isRequested
-      ? "Off air. They hear you. You do not hear them, since your microphone could pass it on, so use the messages."
+      ? `Off air. They hear you. You do not hear them, since your microphone could pass it on. ${advice}`
       : "Off air. You hear each other.";
     const airText = isOnAir ? "On air." : "Going on air as soon as their page has told them.";
     /** @type {Record<string, string>} */

@@ -82,7 +82,8 @@ async function openStudio(resumes) {
   } else {
     updateSession({ mode: "idle", liveTime: undefined });
     notes.hideQuestion();
-    notes.saveNotes();
+    // Off air, the editor sees the title before the audience gets it.
+    notes.applyTitleDraft();
     const { videoKind } = interrupted.devices;
     devices.openChoices({ ...interrupted.devices, videoKind: videoKind === "screen" ? undefined : videoKind });
     broadcast.showState();

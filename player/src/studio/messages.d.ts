@@ -14,6 +14,7 @@ export type PublisherEvent =
   | { type: "carrier"; name: string }
   | { type: "keyframeRequest" }
   | { type: "question" }
+  | { type: "captionResult"; captionId: number; isSent: boolean }
   | { type: "bitrate"; bitsPerSecond: number };
 
 export type StatusReport = {
@@ -24,8 +25,6 @@ export type StatusReport = {
   queuedQuestionCount: number;
   needsDistributors: boolean;
 };
-
-export type DeliveryReport = { deliveredFrameCount: number; pendingFrameCount: number; hasUnconfirmedEnd: boolean };
 
 /** `asker` is the bytes of a subscriber's pseudonym. */
 export type Question = { asker: number[]; text: string };

@@ -32,8 +32,12 @@ export class Notes {
   async loadNotes() {
     const text = await this.#worker.callMethod("openNotes", loadedNotes);
     Object.assign(this, JSON.parse(text ?? "{}"));
-    // A reload leaves the field.
+  }
+
+  /** Makes the draft the title, and returns whether the notes are on disk. */
+  applyTitleDraft() {
     [this.title, this.titleDraft] = [this.titleDraft ?? this.title, undefined];
+    return this.applyNotes();
   }
 
   /**

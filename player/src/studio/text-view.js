@@ -3,12 +3,21 @@
 /** @import { StudioWorker } from "./main.js" */
 /** @import { Notes } from "./notes.js" */
 
-import { getElement, setShown, setText } from "../dom.js";
+import { createElement, getElement, setShown, setText } from "../dom.js";
 import { isStartTimeShown } from "../start-time.js";
 
 /** A caption stays for this long plus its reading time, unless the next one replaces it. */
 const MIN_CAPTION_DURATION_MS = 2500;
 const CHARACTER_DURATION_MS = 60;
+
+/**
+ * @param {string} state
+ * @param {string} text
+ */
+function showCaptionState(state, text) {
+  const caption = createElement("span", { className: state === "Sent" ? "" : "draft" }, text);
+  getElement("caption-state", HTMLElement).replaceChildren(`${state}: `, caption);
+}
 
 export class TextView {
   #title = getElement("title", HTMLInputElement);
@@ -27,8 +36,13 @@ export class TextView {
     this.#worker = worker;
     this.#notes = notes;
     // The audience gets a field when it is left, and not each keystroke.
-    this.#title.oninput = () => Object.assign(notes, { titleDraft: this.#title.value }).saveNotes();
-    this.#title.onchange = () => Object.assign(notes, { title: this.#title.value, titleDraft: undefined }).applyNotes();
+    this.#title.oninput = () => {
+      this.#title.classList.add("draft");
+      Object.assign(notes, { titleDraft: this.#title.value }).saveNotes();
+    };
+    // A draft from before a reload causes no `change` event.
+    this.#title.onkeydown = ({ key, isComposing }) => key !== "Enter" || isComposing || void notes.applyTitleDraft();
+    this.#title.onchange = () => notes.applyTitleDraft();
     this.#startTime.onchange = () => Object.assign(notes, { startTime: this.#startTime.value }).applyNotes();
     getElement("caption-form", HTMLFormElement).onsubmit = (event) => {
       event.preventDefault();
@@ -59,6 +73,10 @@ export class TextView {
     } else {
       delete card.dataset.shareable;
     }
+    const { title, titleDraft = title } = this.#notes;
+    this.#title.classList.toggle("draft", titleDraft !== title);
+    const hasLeftDraft = titleDraft !== title && document.activeElement !== this.#title;
+    setText("title-notice", hasLeftDraft ? "The audience gets this title when you press Enter in its field." : "");
     setShown("caption-form", isOnAir);
     setShown("start-time-field", !isOnAir);
     const { value, validity } = this.#startTime;
@@ -83,13 +101,13 @@ export class TextView {
     const index = ++this.#captionIndex;
     const durationMs = MIN_CAPTION_DURATION_MS + text.length * CHARACTER_DURATION_MS;
     this.#caption.value = "";
-    setText("caption-state", `Sending: ${text}`);
+    showCaptionState("Sending", text);
     const failure = await this.#worker.callMethod("sendCaption", text, durationMs).then(
       (isDelivered) => (isDelivered ? "" : "No server has confirmed it, so the audience may have missed it"),
       (error) => `Not sent, since ${error}`,
     );
     if (index === this.#captionIndex) {
-      setText("caption-state", `${failure || "Sent"}: ${text}`);
+      showCaptionState(failure || "Sent", text);
     }
   }
 }

@@ -6,7 +6,8 @@ use blindrelay_roster::{Refusal as RosterRefusal, RosterWatcher, Takeover, Watch
 
 use super::broadcast::Broadcast;
 use super::key_shortage::KeyShortage;
-use super::{PublisherEnd, PublisherNode, STATE_TIMEOUT};
+use super::{CLOSE_TIMEOUT, PublisherEnd, PublisherNode, STATE_TIMEOUT};
+use crate::sending::FLUSH_DURATION;
 
 impl PublisherNode {
     /// Turns a standby into a publisher that replaces the channel's current one, and ends when it is superseded.
@@ -14,11 +15,27 @@ impl PublisherNode {
         self.takeover = Takeover::Immediate;
     }
 
-    /// Does the same if the roster's highest incarnation has `incarnation_number`. So a restarted application replaces its
-    /// own previous run without waiting for its silence, and nobody else's. Call it before each `advance`.
-    pub fn take_over_from(&mut self, now: Instant, incarnation_number: u64) {
-        if self.watcher.get_highest_incarnation(now).is_some_and(|highest| highest.number == incarnation_number) {
-            self.take_over();
+    /// Does as [`stop`](Self::stop), and also keeps the links for up to 3 s until the roster has recorded the end.
+    pub fn stop_with_roster_receipt(&mut self, now: Now) {
+        if !self.has_ended() && self.broadcast.is_some() {
+            self.watcher.state_end(&mut self.connection.endpoint);
+            self.roster_end_deadline = Some(now.instant + CLOSE_TIMEOUT);
+        }
+        self.stop(now);
+    }
+
+    /// Returns whether the roster has not confirmed [`stop_with_roster_receipt`](Self::stop_with_roster_receipt).
+    pub fn has_unrecorded_end(&self) -> bool {
+        self.roster_end_deadline.is_some()
+    }
+
+    /// Postpones the closing of the links while the roster may still confirm the end.
+    pub(super) fn update_roster_end(&mut self, now: Instant) {
+        self.roster_end_deadline.take_if(|_| self.watcher.has_recorded_end());
+        if let Some((close_time, deadline)) = self.close_time.as_mut().zip(self.roster_end_deadline)
+            && *close_time <= now
+        {
+            *close_time = deadline.min(now + FLUSH_DURATION);
         }
     }
 

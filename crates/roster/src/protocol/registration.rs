@@ -38,7 +38,10 @@ pub enum Takeover {
     /// Once a majority of the roster has not heard from the current one for 1 s. This makes a standby.
     AfterSilence,
     /// Like `AfterSilence`, but a publisher of media must also have stated its end.
-    AfterEnd,
+    AfterEnd {
+        /// The number of the owner's previous incarnation, which is replaced at once while no other one is higher.
+        predecessor_number: Option<u64>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,6 +82,8 @@ pub struct Registration {
     state: RegistrationState,
     /// The highest incarnation that a node has reported.
     highest: Option<Incarnation>,
+    /// The same among those of other publishers.
+    highest_foreign: Option<Incarnation>,
     /// The highest incarnation that a relay has announced, and when.
     announced: Option<(Incarnation, Instant)>,
     /// The nodes that have answered a probe that was sent after that announcement.
@@ -124,6 +129,7 @@ impl Registration {
             replied: SlotSet::default(),
             reported_incarnations: vec![None; node_count],
             highest: None,
+            highest_foreign: None,
             announced: None,
             vacancy_times: vec![None; node_count],
             is_test_data: false,
@@ -157,11 +163,6 @@ impl Registration {
             RegistrationState::Registered(incarnation) => Some(incarnation),
             _ => self.attempt.as_ref().map(|attempt| attempt.incarnation),
         }
-    }
-
-    /// Returns the highest incarnation that a node has reported.
-    pub fn get_highest_incarnation(&self) -> Option<Incarnation> {
-        self.highest
     }
 
     /// Allows the registration to write.
@@ -216,6 +217,8 @@ impl Registration {
             self.vacancy_times.fill(None);
         }
         self.highest = self.highest.max(reply.incarnation);
+        let foreign = reply.incarnation.filter(|incarnation| incarnation.signing_key != self.signing_key);
+        self.highest_foreign = self.highest_foreign.max(foreign);
         self.reported_incarnations[slot] = reply.incarnation;
         self.vacancy_times[slot] = reply.is_vacant.then_some(now.instant);
         self.without_media.set(slot, !reply.has_media);
@@ -249,8 +252,29 @@ impl Registration {
 
     /// Returns whether the registration waits for a majority to report that the channel has no publisher of media.
     pub fn is_yielding(&self) -> bool {
-        let requires_end = self.is_test_data || self.takeover == Some(Takeover::AfterEnd);
-        requires_end && !self.has_taken_over() && self.without_media.len() < get_majority(self.node_count)
+        let requires_end =
+            self.is_test_data || (matches!(self.takeover, Some(Takeover::AfterEnd { .. })) && !self.is_immediate());
+        requires_end && !self.has_taken_over() && !self.is_without_media()
+    }
+
+    /// Returns whether the takeover waits for no other publisher.
+    pub fn is_immediate(&self) -> bool {
+        match self.takeover {
+            Some(Takeover::AfterEnd { predecessor_number: Some(number) }) => {
+                self.highest_foreign.is_some_and(|highest| highest.number == number)
+            }
+            takeover => takeover == Some(Takeover::Immediate),
+        }
+    }
+
+    /// Returns whether a majority reports no publisher of media. A registered publisher gets that report after its end.
+    pub fn is_without_media(&self) -> bool {
+        self.without_media.len() >= get_majority(self.node_count)
+    }
+
+    /// Forgets the reports of `is_without_media`, which may precede the registration.
+    pub fn discard_media_reports(&mut self) {
+        self.without_media = SlotSet::default();
     }
 
     /// Returns whether a majority has replied after `time`.
@@ -294,7 +318,7 @@ impl Registration {
         if self.attempt.take_if(|attempt| Some(attempt.incarnation) < self.highest).is_some() {
             self.conflict_count += 1;
         }
-        let is_immediate = self.takeover == Some(Takeover::Immediate);
+        let is_immediate = self.is_immediate();
         let is_eligible =
             self.is_ready(now.instant) && !self.is_yielding() && (is_immediate || self.is_vacant(now.instant, None));
         if !is_eligible {

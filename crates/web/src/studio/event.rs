@@ -1,7 +1,7 @@
 //! What only a publisher tells the scripts. `player/src/studio/messages.d.ts` declares the same types.
 
 use blindrelay_client_core::audience::AudienceSummary;
-use blindrelay_client_core::{InputStats, PublisherEnd, PublisherState, UplinkStatus};
+use blindrelay_client_core::{PublisherEnd, PublisherState, UplinkStatus};
 use serde::Serialize;
 
 use crate::call::get_refusal_name;
@@ -12,6 +12,7 @@ pub enum StudioEvent {
     PublisherState { name: &'static str, is_ended: bool, incarnation_number: Option<f64> },
     KeyframeRequest,
     Question,
+    CaptionResult { caption_id: f64, is_sent: bool },
     Bitrate { bits_per_second: f64 },
 }
 
@@ -68,25 +69,6 @@ impl From<AudienceSummary> for AudienceReport {
             viewer_count: summary.viewer_count as f64,
             stalled_count: summary.stalled_count as f64,
             rendition_counts: summary.rendition_counts.map(|count| count as f64).into(),
-        }
-    }
-}
-
-/// The totals of sealed frames, and whether a relay has confirmed the end of a stopped broadcast.
-#[derive(Serialize)]
-#[serde(rename_all = "camelCase")]
-pub struct DeliveryReport {
-    delivered_frame_count: f64,
-    pending_frame_count: f64,
-    has_unconfirmed_end: bool,
-}
-
-impl From<InputStats> for DeliveryReport {
-    fn from(stats: InputStats) -> Self {
-        Self {
-            delivered_frame_count: stats.delivered_frame_count as f64,
-            pending_frame_count: stats.pending_frame_count as f64,
-            has_unconfirmed_end: stats.has_unconfirmed_end,
         }
     }
 }

@@ -12,7 +12,7 @@ use blindrelay_proto::{Bootstrap, Entropy, Reachable, Role, Signer, SubscriberId
 use wasm_bindgen::prelude::*;
 use zeroize::Zeroizing;
 
-use self::event::{DeliveryReport, QuestionReport, StatusReport, StudioEvent, get_state_name};
+use self::event::{QuestionReport, StatusReport, StudioEvent, get_state_name};
 use crate::access::read_manifest;
 use crate::credential::open_credential;
 use crate::desk::Desk;
@@ -59,7 +59,6 @@ pub struct Publisher {
     packer: FramePacker,
     /// The renditions of the picture that `send_picture` sends.
     renditions: Vec<OutgoingFrame>,
-    predecessor_number: Option<u64>,
 }
 
 export_tunnel_methods!(Publisher);
@@ -71,15 +70,11 @@ impl Publisher {
     pub fn new(studio: &Desk, predecessor_number: Option<f64>, has_web_transport: bool) -> Self {
         let mut driver = Driver::new(&Bootstrap::default(), has_web_transport);
         let config = PublisherConfig { signer: studio.signer.clone(), trust: studio.trust.clone(), audit: None };
-        let mut node = PublisherNode::new_successor(config, driver.get_now(), Entropy::from_system());
+        let predecessor_number = predecessor_number.map(|number| number as u64);
+        let mut node =
+            PublisherNode::new_successor(config, predecessor_number, driver.get_now(), Entropy::from_system());
         node.enable_audience_summary();
-        Self {
-            node,
-            driver,
-            packer: FramePacker::default(),
-            renditions: Vec::new(),
-            predecessor_number: predecessor_number.map(|number| number as u64),
-        }
+        Self { node, driver, packer: FramePacker::default(), renditions: Vec::new() }
     }
 
     /// Adopts the site's manifest if it is the organization's, and newer than the publisher's.
@@ -104,9 +99,9 @@ impl Publisher {
         self.node.take_over();
     }
 
-    /// Tells the viewers that the broadcast has ended, and then closes the links.
+    /// Tells the viewers and the roster that the broadcast has ended, and then closes the links.
     pub fn stop(&mut self) {
-        self.node.stop(self.driver.get_now());
+        self.node.stop_with_roster_receipt(self.driver.get_now());
     }
 
     /// Tells the viewers with each later frame whether there is video.
@@ -154,11 +149,11 @@ impl Publisher {
         self.node.set_info(info).map_err(|error| error.to_string())
     }
 
-    /// Shows `text` from the newest frame on. Throws the reason if it is refused.
+    /// Shows `text` from the newest frame on, and returns the ID of its `captionResult` event. Throws the reason if it is refused.
     #[wasm_bindgen(js_name = sendCaption)]
-    pub fn send_caption(&mut self, text: String, duration_ms: u32) -> Result<(), String> {
+    pub fn send_caption(&mut self, text: String, duration_ms: u32) -> Result<f64, String> {
         let caption = Caption::new(text, Duration::from_millis(duration_ms.into()));
-        self.node.send_caption(self.driver.get_now(), caption).map(drop).map_err(|error| error.to_string())
+        self.node.send_caption(self.driver.get_now(), caption).map(|id| id as f64).map_err(|error| error.to_string())
     }
 
     /// Returns the unread questions, oldest first.
@@ -191,10 +186,16 @@ impl Publisher {
         self.node.get_backlog(self.driver.get_now().instant).as_secs_f64() * 1000.0
     }
 
-    /// Returns what relays have confirmed of the frames and of the broadcast's end.
-    #[wasm_bindgen(js_name = getDelivery)]
-    pub fn get_delivery(&self) -> Result<JsValue, JsValue> {
-        Ok(serde_wasm_bindgen::to_value(&DeliveryReport::from(self.node.get_input_stats()))?)
+    /// Returns whether no relay has confirmed the result of `stop`.
+    #[wasm_bindgen(js_name = hasUnconfirmedEnd)]
+    pub fn has_unconfirmed_end(&self) -> bool {
+        self.node.get_input_stats().has_unconfirmed_end
+    }
+
+    /// Returns whether the roster has not confirmed the result of `stop`.
+    #[wasm_bindgen(js_name = hasUnrecordedEnd)]
+    pub fn has_unrecorded_end(&self) -> bool {
+        self.node.has_unrecorded_end()
     }
 
     /// Returns the gauges and totals.
@@ -213,9 +214,6 @@ impl Publisher {
     /// Runs the timers and the viewers' handshakes, and returns the milliseconds until they are next due.
     pub fn advance(&mut self) -> Option<f64> {
         let start = self.driver.get_now().instant;
-        if let Some(number) = self.predecessor_number {
-            self.node.take_over_from(start, number);
-        }
         while let Some(job) = self.node.poll_job() {
             let (result, now) = (job.run(), self.driver.get_now());
             self.node.handle_job_result(now, result);
@@ -244,6 +242,12 @@ impl Publisher {
                 PublisherEvent::State(state) => self.handle_state(state),
                 PublisherEvent::KeyframeRequested => StudioEvent::KeyframeRequest,
                 PublisherEvent::QuestionArrived => StudioEvent::Question,
+                PublisherEvent::CaptionSent { id } => {
+                    StudioEvent::CaptionResult { caption_id: id as f64, is_sent: true }
+                }
+                PublisherEvent::CaptionExpired { id } => {
+                    StudioEvent::CaptionResult { caption_id: id as f64, is_sent: false }
+                }
                 PublisherEvent::Bitrate { bits_per_second } => {
                     StudioEvent::Bitrate { bits_per_second: bits_per_second as f64 }
                 }
