@@ -7,9 +7,10 @@ import { chromium } from "playwright-core";
 
 import { AudioClock } from "../src/media/audio-clock.js";
 import { findProgram } from "./browser.js";
-import { CallPage, startCallCluster } from "./call-page.js";
+import { CallPage, REPORTER, launchChromium, startCallCluster } from "./call-page.js";
 import { waitUntil } from "./cluster.js";
 import { SoundServer } from "./sound-server.js";
+import { StudioPage, startStudioCluster } from "./studio-page.js";
 
 const RING_HZ = 659;
 
@@ -86,4 +87,20 @@ test("a desk whose chosen speaker is disconnected says so, and rings on the defa
   await desk.pressButton("Decline");
   await desk.waitForSilence();
   assert.deepEqual([...desk.errors, ...source.errors], []);
+});
+
+test("a reloaded studio keeps its speaker", async (context) => {
+  const [cluster, browser] = await Promise.all([startStudioCluster(context), launchChromium(REPORTER)]);
+  context.after(() => browser.close());
+  const studio = await StudioPage.openStudio(browser, cluster);
+  const getSinkId = () => studio.page.evaluate(() => Reflect.get(window, "analyser").context.sinkId);
+  await studio.pressButton("Devices");
+  const [speakerId] = await studio.page.selectOption("#speaker-choice", { index: 2 });
+  await waitUntil(getSinkId, (sinkId) => sinkId === speakerId);
+  await studio.goLive();
+  await studio.reloadPage();
+  await studio.pressButton("Go live again");
+  await studio.waitForState("live", "On air");
+  // A browser may give a device another ID in each page.
+  await waitUntil(getSinkId, (sinkId) => sinkId !== "");
 });
