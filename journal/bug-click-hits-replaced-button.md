@@ -16,6 +16,9 @@ all states, notices follow the controls, and the green and the red button each h
 - A delay for every new button would slow each Accept, although no click can be aimed at an empty area.
 - A guard that ends when the pointer enters the button misses a pointer that was already on its way, and touch has no pointer.
 
+**Faults of the first fix.** A model that tested it found that a long "Also calling" still moved the controls on a phone, so that a tap on Hang up turned the camera on.
+The area now has a fixed height, and turning a device on is guarded too. Scroll anchoring and a label that lost a line also moved Hang up, by up to 18 px.
+
 **Cost.** A waiting source can be declined only 1.5 s after the previous call has ended.
 
 **Test.** `call-clicks.test.js`.

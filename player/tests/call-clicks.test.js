@@ -69,6 +69,45 @@ test("a late Hang up declines nobody, and no double click undoes its first click
   await ben.waitForState("hung-up", "The call has ended");
 });
 
+test("on a phone, a second caller moves no control, and Lock asks once", async (context) => {
+  const cluster = await startCallCluster(context, 1);
+  const desk = (await CallPage.openDesk(browser, cluster)).closeAfter(context);
+  const [adaName, benName] = ["Ada ".repeat(15).trim(), "Ben ".repeat(15).trim()];
+  const ada = (await CallPage.open(browser, await desk.createLink(adaName))).closeAfter(context);
+  const ben = (await CallPage.open(browser, await desk.createLink(benName))).closeAfter(context);
+  await desk.page.setViewportSize(PHONE.viewport);
+  await ada.connectCall(desk, adaName);
+  const clickHangUp = await desk.aimAtButton("Hang up");
+  const hangUpBox = await desk.page.locator("#hang-up").boundingBox();
+  await ben.pressButton("Call");
+  await desk.waitForText("#second-caller", "Ben");
+  assert.deepEqual(await desk.page.locator("#hang-up").boundingBox(), hangUpBox);
+
+  // If something does move the controls, the click turns no device on.
+  const resumeClock = await freezeClock(desk);
+  await desk.page.evaluate(() => {
+    const getTop = (/** @type {string} */ selector) =>
+      Number(document.querySelector(selector)?.getBoundingClientRect().top);
+    const spacer = document.createElement("div");
+    spacer.style.height = `${getTop("#hang-up") - getTop("#toggles")}px`;
+    document.querySelector("#controls")?.before(spacer);
+    document
+      .querySelector("#toggles")
+      ?.append(.../** @type {Element[]} */ ([...document.querySelectorAll("#camera, #show-devices")]));
+  });
+  await clickHangUp();
+  assert.equal(await desk.page.getAttribute("#camera", "aria-disabled"), "true");
+  await resumeClock();
+
+  /** @type {string[]} */
+  const dialogTypes = [];
+  desk.page.on("dialog", (dialog) => dialogTypes.push(dialog.type()));
+  assert.equal(await desk.page.innerText("#camera-label"), "Turn on camera");
+  await desk.pressButton("Lock");
+  await desk.waitForState("locked", "Your desk is locked");
+  assert.deepEqual(dialogTypes, ["confirm"]);
+});
+
 test("a backup has the unconfirmed invites, and a double click confirms only one", async (context) => {
   const cluster = await startCallCluster(context, 1);
   let desk = (await CallPage.openDesk(browser, cluster)).closeAfter(context);

@@ -6,6 +6,7 @@ import { after, test } from "node:test";
 import { CallPage, REPORTER, SOURCE, launchChromium, startCallCluster } from "./call-page.js";
 import { waitUntil } from "./cluster.js";
 import { DISPLAY, PictureProbe, launchOnDisplay, markText } from "./display.js";
+import { StudioPage, startStudioCluster } from "./studio-page.js";
 
 const [sourceBrowser, deskBrowser] = await Promise.all([launchChromium(SOURCE), launchOnDisplay(REPORTER)]);
 after(() => Promise.all([sourceBrowser.close(), deskBrowser.close()]));
@@ -47,4 +48,43 @@ test("a shared screen shows no name of the desk, from its first picture on", asy
     () => probe.getCounts(),
     ({ magentaCount }) => magentaCount > 0,
   );
+});
+
+test("the picker opens only after a slow repaint has reached the display", async (context) => {
+  const desk = (await CallPage.openDesk(deskBrowser, await startCallCluster(context, 1), DISPLAY)).closeAfter(context);
+  await desk.page.evaluate(() => {
+    const note = /** @type {HTMLElement} */ (document.querySelector("#exposure"));
+    note.style.textShadow = Array.from({ length: 100 }, (_, index) => `0 0 ${20 + index / 20}px #0001`).join();
+    note.setAttribute("elementtiming", "");
+    const times = {};
+    new PerformanceObserver((list) => Object.assign(times, { displayTime: list.getEntries()[0]?.startTime })).observe({
+      type: "element",
+    });
+    navigator.mediaDevices.getDisplayMedia = () =>
+      new Promise(() => Object.assign(times, { pickerTime: performance.now() }));
+    Object.assign(window, { times });
+  });
+  await desk.pressButton("Share screen");
+  const { displayTime, pickerTime } = await waitUntil(
+    () => desk.page.evaluate(() => Reflect.get(window, "times")),
+    ({ displayTime, pickerTime }) => displayTime && pickerTime,
+  );
+  assert.ok(displayTime <= pickerTime, `displayTime is ${displayTime}, and pickerTime ${pickerTime}`);
+});
+
+test("a guest's shared screen, which the audience may get, shows no message", async (context) => {
+  const studio = (await StudioPage.openStudio(sourceBrowser, await startStudioCluster(context))).closeAfter(context);
+  const guest = (await CallPage.open(deskBrowser, await studio.createLink("Grace"), DISPLAY)).closeAfter(context);
+  await guest.pressButton("Call");
+  await studio.pressButton("Let in");
+  await guest.waitForState("connected", "In the studio");
+  await studio.sendMessage("Secret advice");
+  await guest.waitForText("#messages", "Secret advice");
+  await markText(guest, "Secret");
+  const probe = await PictureProbe.install(studio, "#picture");
+  await guest.pressButton("Share screen");
+  assert.equal(await probe.waitForScreen(), 0);
+  assert.equal(await guest.page.isVisible("#safety-code"), false);
+  await guest.pressButton("Stop sharing");
+  await guest.waitForText("#messages", "Secret advice");
 });

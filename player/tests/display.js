@@ -80,7 +80,7 @@ export function markText({ page }, text) {
   }, text);
 }
 
-/** Counts what the pictures that a page draws on its first canvas contain. It examines every picture. */
+/** Counts what the pictures that a page draws on a canvas contain. It examines every picture. */
 export class PictureProbe {
   #page;
 
@@ -90,8 +90,8 @@ export class PictureProbe {
   }
 
   /** @param {PlayerPage} receiver */
-  static async install(receiver) {
-    await receiver.page.evaluate(() => {
+  static async install(receiver, selector = "canvas") {
+    await receiver.page.evaluate((selector) => {
       const [width, height] = [320, 300];
       const counts = { screenCount: 0, magentaCount: 0 };
       const context = new OffscreenCanvas(width, height).getContext("2d", { willReadFrequently: true });
@@ -100,7 +100,7 @@ export class PictureProbe {
       /** @this {CanvasRenderingContext2D} */
       function examinePicture(/** @type {unknown[]} */ ...args) {
         Reflect.apply(drawImage, this, args);
-        if (!context || this.canvas !== document.querySelector("canvas")) {
+        if (!context || this.canvas !== document.querySelector(selector)) {
           return;
         }
         context.drawImage(this.canvas, 0, 0, width, height);
@@ -116,7 +116,7 @@ export class PictureProbe {
         counts.screenCount += Number(data.subarray(offset, offset + 3).every((level) => level > 160));
       }
       CanvasRenderingContext2D.prototype.drawImage = examinePicture;
-    });
+    }, selector);
     return new PictureProbe(receiver);
   }
 

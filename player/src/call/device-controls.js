@@ -7,7 +7,7 @@ import { getElement, setShown, setText } from "../dom.js";
 import { AudioGraph } from "../media/audio-graph.js";
 import { DeviceMenu, DeviceSlot } from "../media/devices.js";
 import { addExposureListener, isExposed } from "../media/exposure.js";
-import { isRepeatedClick } from "./click-guard.js";
+import { guardButton } from "./click-guard.js";
 
 const LEVEL_INTERVAL_MS = 80;
 const LOST_SPEAKER_TEXT = "The chosen speaker is not connected, so the default speaker plays the sound.";
@@ -59,20 +59,19 @@ export class DeviceControls {
   constructor(worker, onChange) {
     this.#worker = worker;
     this.#onChange = onChange;
-    // Every click turns a device off. The second click of a double click does not turn it on again.
-    getElement("microphone", HTMLElement).onclick = (event) => {
-      const isOn = this.microphone.track !== undefined && !this.#isMuted;
-      if (isOn || !isRepeatedClick(event)) {
-        this.#isMuted = isOn;
-        this.#handleChange();
-        return this.microphone.track || this.openMicrophone();
-      }
+    const isMicrophoneOn = () => this.microphone.track !== undefined && !this.#isMuted;
+    const toggleMicrophone = () => {
+      this.#isMuted = isMicrophoneOn();
+      this.#handleChange();
+      return this.microphone.track || this.openMicrophone();
     };
+    // Every click turns a device off, but only an aimed one turns it on.
+    guardButton(getElement("microphone", HTMLElement), toggleMicrophone, isMicrophoneOn);
     for (const kind of /** @type {const} */ (["camera", "screen"])) {
-      getElement(kind, HTMLElement).onclick = (event) =>
-        this.video.kind === kind
-          ? this.video.closeDevice()
-          : isRepeatedClick(event) || this.video.openDevice(kind, this.#menus.camera.deviceId);
+      const isOn = () => this.video.kind === kind;
+      const toggleVideo = () =>
+        isOn() ? this.video.closeDevice() : this.video.openDevice(kind, this.#menus.camera.deviceId);
+      guardButton(getElement(kind, HTMLElement), toggleVideo, isOn);
     }
     const [menuButton, menu] = [getElement("show-devices", HTMLElement), getElement("devices", HTMLElement)];
     const setMenuShown = (/** @type {boolean} */ isShown) => {

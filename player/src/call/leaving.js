@@ -7,6 +7,7 @@ const STAY_TIMEOUT_MS = 5000;
 let heldActions;
 /** @type {ReturnType<typeof setTimeout> | undefined} */
 let timer;
+let isLeaveConfirmed = false;
 
 /** @param {() => unknown} action */
 export function runUnlessLeaving(action) {
@@ -17,13 +18,24 @@ export function runUnlessLeaving(action) {
   }
 }
 
+/** Reloads the page without the browser's question, which the user has answered already. */
+export function reloadWithoutWarning() {
+  isLeaveConfirmed = true;
+  location.reload();
+}
+
 function runHeldActions() {
   const actions = heldActions ?? [];
   heldActions = undefined;
   actions.forEach((action) => action());
 }
 
-addEventListener("beforeunload", () => {
+// It is added when the module loads, and so precedes the views' listeners. Chromium ignores `capture` on the window.
+addEventListener("beforeunload", (event) => {
+  if (isLeaveConfirmed) {
+    isLeaveConfirmed = false;
+    event.stopImmediatePropagation();
+  }
   heldActions ??= [];
   clearTimeout(timer);
   // No timer runs while the question is open.

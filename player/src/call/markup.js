@@ -14,14 +14,15 @@ export function formatIcon(name) {
   return `<svg viewBox="0 0 24 24" aria-hidden="true"><path d="${ICONS[name]}"/><path class="slash" d="M4 3l16 18"/></svg>`;
 }
 
+/** A toggle keeps its meaning, so that the click guard lets the user unmute just after muting. */
 export const TOGGLES_MARKUP = /* HTML */ `
   <div id="toggles" data-shareable="tree">
-    <button id="microphone">
+    <button id="microphone" data-meaning="toggle">
       ${formatIcon("microphone")}<span id="microphone-label"></span>
       <meter id="level" aria-hidden="true"></meter>
     </button>
-    <button id="camera">${formatIcon("camera")}<span id="camera-label"></span></button>
-    <button id="screen">${formatIcon("screen")}<span id="screen-label"></span></button>
+    <button id="camera" data-meaning="toggle">${formatIcon("camera")}<span id="camera-label"></span></button>
+    <button id="screen" data-meaning="toggle">${formatIcon("screen")}<span id="screen-label"></span></button>
     <button id="show-devices" aria-expanded="false" aria-controls="devices">${formatIcon("devices")}Devices</button>
   </div>
 `;
@@ -93,7 +94,7 @@ export const PANEL_MARKUP = /* HTML */ `
     </div>
     <p id="notice" class="notice" role="alert" data-shareable></p>
     ${DEVICES_MARKUP}
-    <div id="safety" data-shareable="tree" hidden>
+    <div id="safety" hidden>
       ${formatIcon("lock")}
       <p>
         Safety code <output id="safety-code"></output>

@@ -42,8 +42,6 @@ export class CallPanel {
     this.#playback = new PeerPlayback(getElement("picture", HTMLCanvasElement), () =>
       worker.callMethod("requireKeyframe"),
     );
-    // It has only the conversation with the party that gets the screen.
-    getElement("chat", HTMLElement).dataset.shareable = "tree";
     guardButton(getElement("connect", HTMLElement), () => this.onConnect());
     guardButton(
       getElement("hang-up", HTMLElement),
@@ -94,6 +92,18 @@ export class CallPanel {
     setShown("controls", hasDevices);
     if (focused?.closest("#call [hidden]")) {
       getElement("heading", HTMLElement).focus({ preventScroll: true });
+    }
+  }
+
+  /** @param {boolean} isShareable Whether only the other party gets a shared screen, and so may see the chat in it. */
+  setConversationShareable(isShareable) {
+    for (const id of ["chat", "safety"]) {
+      const { dataset } = getElement(id, HTMLElement);
+      if (isShareable) {
+        dataset.shareable = "tree";
+      } else {
+        delete dataset.shareable;
+      }
     }
   }
 

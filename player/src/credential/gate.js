@@ -4,6 +4,7 @@
 /** @import { WorkerClient } from "../rpc.js" */
 /** @import { CredentialStore } from "./store.js" */
 
+import { reloadWithoutWarning } from "../call/leaving.js";
 import { findObstacle } from "../call/states.js";
 import { getElement, setShown, setText, takeFragment } from "../dom.js";
 import { fetchFile } from "../site.js";
@@ -80,8 +81,7 @@ export class CredentialGate {
       // The browser's own question would come after the key is discarded, and the page never learns its answer.
       if (dispatchEvent(new Event("beforeunload", { cancelable: true })) || confirm(LOCK_QUESTION)) {
         await page.discardHeldKey?.();
-        addEventListener("beforeunload", (event) => event.stopImmediatePropagation(), true);
-        location.reload();
+        reloadWithoutWarning();
       }
     };
   }

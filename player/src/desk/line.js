@@ -28,6 +28,7 @@ export class Line {
   constructor(worker, getInviteName) {
     this.#getInviteName = getInviteName;
     this.panel = new CallPanel(worker);
+    this.panel.setConversationShareable(true);
     this.panel.onDeviceChange = () => this.#showState();
     this.panel.onConnect = async () => {
       const call = this.#call;

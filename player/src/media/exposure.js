@@ -1,8 +1,8 @@
 // Hides the page while a captured screen or window could show it. call/style.css then hides every element that lacks the
 // attribute `data-shareable`. With the value "tree", that attribute also covers the element's descendants.
 
-/** The change has reached the compositor after this many animation frames. */
-const REPAINT_FRAME_COUNT = 3;
+/** It exceeds the number of changed frames that a browser keeps between its main thread and the display. */
+const REPAINT_FRAME_COUNT = 8;
 
 const staticTitle = document.title;
 let titles = { title: staticTitle, shareableTitle: staticTitle };
@@ -34,9 +34,15 @@ export function setTitle(title, shareableTitle = staticTitle) {
 /** Hides the page until `endExposure`, and returns after the repaint. */
 export async function beginExposure() {
   changeExposureCount(1);
+  // Only an animation frame that changes a pixel waits for the earlier ones.
+  const pixel = document.body.appendChild(document.createElement("div"));
+  pixel.dataset.shareable = "";
+  pixel.style.cssText = "position: fixed; inset: 0 auto auto 0; width: 1px; height: 1px";
   for (let index = 0; index < REPAINT_FRAME_COUNT; index++) {
+    pixel.style.background = `rgb(${index} 0 0)`;
     await new Promise(requestAnimationFrame);
   }
+  pixel.remove();
 }
 
 export function endExposure() {

@@ -84,6 +84,9 @@ async function openLink(text) {
   const result = (await obstacleSearch) ?? (await worker.callMethod("checkInvite", text).catch(String));
   if (currentLinkIndex === linkIndex) {
     air.isGuest = result === true;
+    // A studio passes its guest's screen on to the audience.
+    panel.setConversationShareable(result === false);
+    setShown("exposure", air.isGuest);
     showState(typeof result === "string" ? result : "ready");
   }
 }
