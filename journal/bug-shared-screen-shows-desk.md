@@ -20,7 +20,8 @@ Its own preview therefore never holds an earlier picture. The tab's title and th
 run on an overloaded machine leaked five pictures. A test now compares the picker's time with the presentation time of a slow repaint. If that takes over 5 s, the browser refuses the picker.
 
 It also left the chat visible on the call page, whose other party knows it. A model that tested the fix showed that a guest's screen
-goes on to the audience. A guest's page now hides the chat and the safety code.
+goes on to the audience. A guest's page now hides the chat and the safety code. A high-contrast theme revealed a draft that was only
+transparent, so a draft now leaves its field during the share.
 
 **Limit.** A page cannot hide other windows or the browser's own menus.
 

@@ -86,18 +86,16 @@ test("on a phone, a second caller moves no control, and Lock asks once", async (
   // If something does move the controls, the click turns no device on.
   const resumeClock = await freezeClock(desk);
   await desk.page.evaluate(() => {
-    const getTop = (/** @type {string} */ selector) =>
-      Number(document.querySelector(selector)?.getBoundingClientRect().top);
-    const spacer = document.createElement("div");
-    spacer.style.height = `${getTop("#hang-up") - getTop("#toggles")}px`;
-    document.querySelector("#controls")?.before(spacer);
-    document
-      .querySelector("#toggles")
-      ?.append(.../** @type {Element[]} */ ([...document.querySelectorAll("#camera, #show-devices")]));
+    const [camera, hangUp] = ["#camera", "#hang-up"].map((id) => document.querySelector(id)?.getBoundingClientRect());
+    const [x, y] = [Number(hangUp?.x) + 40 - Number(camera?.x), Number(hangUp?.y) - Number(camera?.y)];
+    Object.assign(document.querySelector(/** @type {"div"} */ ("#controls"))?.style ?? {}, {
+      translate: `${x}px ${y}px`,
+    });
   });
   await clickHangUp();
   assert.equal(await desk.page.getAttribute("#camera", "aria-disabled"), "true");
   await resumeClock();
+  await desk.page.evaluate(() => document.querySelector("#controls")?.removeAttribute("style"));
 
   /** @type {string[]} */
   const dialogTypes = [];

@@ -80,6 +80,20 @@ test("sources that wait for a closed desk ring in turn, and keep their mute and 
   await first.waitForText("#explanation", "Nobody hears or sees you");
 });
 
+test("a waiting source is not missed because of the desk's own outage", async (context) => {
+  const { cluster, desk, source: ada } = await openParties(context);
+  const ben = (await CallPage.open(browser, await desk.createLink("Ben"))).closeAfter(context);
+  await ada.connectCall(desk, "Ada");
+  await ben.pressButton("Call");
+  await ben.pressButton("Wait on the line");
+  const relay = cluster.relays[0]?.process?.child;
+  relay?.kill("SIGSTOP");
+  await setTimeout(9000);
+  const callsText = await desk.page.innerText("#calls");
+  relay?.kill("SIGCONT");
+  assert.doesNotMatch(callsText, /Missed/);
+});
+
 test("every selected file arrives or says why not, and a received one is kept until it is removed", async (context) => {
   const { cluster, desk, source } = await openParties(context);
   await source.connectCall(desk, "Ada");

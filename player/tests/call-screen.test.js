@@ -17,6 +17,7 @@ test("a shared screen shows no name of the desk, from its first picture on", asy
   const cleo = (await CallPage.open(sourceBrowser, await desk.createLink("Secret Cleo"))).closeAfter(context);
   const ben = (await CallPage.open(sourceBrowser, await desk.createLink("Secret Ben"))).closeAfter(context);
   await ben.connectCall(desk, "Secret Ben");
+  await desk.page.fill("#chat-text", "Secret draft");
   await markText(desk, "Secret");
   await desk.page.evaluate(() => {
     // An element that no style names.
@@ -38,6 +39,7 @@ test("a shared screen shows no name of the desk, from its first picture on", asy
 
   await desk.pressButton("Stop sharing");
   await desk.waitForText("#invite-list", "Secret Cleo");
+  assert.equal(await desk.page.inputValue("#chat-text"), "Secret draft");
   await desk.waitForState("connected", "Secret Ben");
   await desk.pressButton("Share screen");
   assert.equal(await probe.waitForScreen(), 0);

@@ -4,6 +4,7 @@
 /** @import { PartyWorker } from "./panel.js" */
 
 import { createElement, getElement, setShown, setText } from "../dom.js";
+import { addExposureListener, isExposed } from "../media/exposure.js";
 import { guardButton } from "./click-guard.js";
 import { runUnlessLeaving } from "./leaving.js";
 
@@ -48,6 +49,8 @@ export class ChatView {
   #items = new Map();
   /** It counts the calls of `takeMessages`, so that nothing that was begun for one party reaches the next. */
   #conversationIndex = 0;
+  /** The unsent text from before a screen was shared. */
+  #hiddenDraft = "";
   #list = getElement("messages", HTMLOListElement);
   #text = getElement("chat-text", HTMLTextAreaElement);
   #worker;
@@ -66,6 +69,10 @@ export class ChatView {
         form.requestSubmit();
       }
     };
+    addExposureListener(() => {
+      const draft = this.#hiddenDraft + this.#text.value;
+      [this.#hiddenDraft, this.#text.value] = isExposed() ? [draft, ""] : ["", draft];
+    });
     addEventListener("beforeunload", (event) => this.hasReceivedFile && event.preventDefault());
     /** @type {number | undefined} */
     let pickerConversationIndex;
@@ -105,7 +112,7 @@ export class ChatView {
     this.#conversationIndex += 1;
     const messages = [...this.#list.children];
     this.#list.replaceChildren();
-    this.#text.value = "";
+    this.#hiddenDraft = this.#text.value = "";
     setText("chat-notice", "");
     this.setConnected(false);
     return messages;

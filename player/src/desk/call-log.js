@@ -13,9 +13,10 @@ export class CallLog {
   onChange = () => {};
   /**
    * The sources that have found the line busy, and may still be waiting. By invite.
-   * @type {Map<string, { name: string, timer: ReturnType<typeof setTimeout> }>}
+   * @type {Map<string, { name: string, timer?: ReturnType<typeof setTimeout> }>}
    */
   #busyCallers = new Map();
+  #isOnline = true;
   #list = getElement("call-list", HTMLElement);
 
   /**
@@ -50,13 +51,22 @@ export class CallLog {
   recordBusyCaller(invite, name) {
     const previous = this.#busyCallers.get(invite);
     clearTimeout(previous?.timer);
-    const timer = setTimeout(() => {
+    const recordMiss = () => {
       this.removeBusyCaller(invite);
       this.addEntry(name, "Missed while you were in a call", true);
-    }, WAITING_TIMEOUT_MS);
+    };
+    const timer = this.#isOnline ? setTimeout(recordMiss, WAITING_TIMEOUT_MS) : undefined;
     this.#busyCallers.set(invite, { name, timer });
     this.#showBusyCallers();
     return !previous;
+  }
+
+  /** @param {boolean} isOnline Whether a waiting source's silence means that they have stopped dialing. */
+  setOnline(isOnline) {
+    if (isOnline !== this.#isOnline) {
+      this.#isOnline = isOnline;
+      this.#busyCallers.forEach(({ name }, invite) => this.recordBusyCaller(invite, name));
+    }
   }
 
   /** @param {string} invite */

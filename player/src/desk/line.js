@@ -79,6 +79,7 @@ export class Line {
   #handleState({ name, isEnded }) {
     const call = this.#call;
     this.#stateName = name;
+    this.#log.setOnline(isEnded || ["waiting", "ringing", "connected"].includes(name));
     this.#notification?.close();
     if (isEnded) {
       if (call && !call.isAccepted && !call.isDeclined && name === "busy") {
