@@ -18,6 +18,9 @@
 
 So a generation seals without a gap up to a round trip of about 1.8 s. In the simulator, 1.8 s gave pauses of up to 80 ms in all and lost no frame. A publisher whose pauses recur for 2.5 s under a fresh view reports that it is not ready. Its standby then takes over, and `status` says `paused`.
 
+A model that tested this fix put both publishers on one link with a round trip of 2 s. They replaced each other for good, and lost 88% of the frames where one alone lost 1%.
+So a standby with a round trip over 1.7 s replaces only a publisher that the roster no longer hears (`standby_behind_a_long_queue_replaces_only_a_silent_publisher`).
+
 Sealing under a share that nobody has stored would allow no longer round trip, and would confirm frames whose key may never arrive.
 
 **Limit.** Above a round trip of 1 s, an eviction at the embedded distributor or the death of an external one can still pause the publisher briefly.

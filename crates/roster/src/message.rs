@@ -296,7 +296,7 @@ pub struct ProbeReply {
     /// Whether the channel is unused, or the node has heard a ready standby and no ready publisher for 1 s.
     /// To a key distributor: whether the registered publisher has been silent for 400 ms.
     pub is_vacant: bool,
-    /// Whether a registered publisher of other than test data may be running, even if the node does not hear it.
+    /// Whether a registered publisher of other than test data may be running. To test data: even if the node does not hear it.
     /// To a key distributor: whether the registered publisher has not stated its end.
     pub has_media: bool,
     /// Whether the sender is registered, and a higher incarnation has reported the same.

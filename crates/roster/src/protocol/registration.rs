@@ -17,6 +17,8 @@ use crate::message::{Batch, BootId, MembershipHash, ProbeReply, Refusal, Request
 const MAX_ATTEMPT_COUNT: u64 = 3;
 /// A report of a vacancy counts for this long after it arrives.
 const VACANCY_VALIDITY: Duration = Duration::from_millis(300);
+/// A standby with a longer round trip would lack keys too, so it replaces only a publisher that the node no longer hears.
+const MAX_REPLACING_ROUND_TRIP: Duration = Duration::from_millis(1700);
 /// A node counts as reachable for this long after its reply.
 const REPLY_VALIDITY: Duration = Duration::from_secs(1);
 /// An attempt is withdrawn once the conditions of the takeover have not held for this long.
@@ -220,7 +222,8 @@ impl Registration {
         let foreign = reply.incarnation.filter(|incarnation| incarnation.signing_key != self.signing_key);
         self.highest_foreign = self.highest_foreign.max(foreign);
         self.reported_incarnations[slot] = reply.incarnation;
-        self.vacancy_times[slot] = reply.is_vacant.then_some(now.instant);
+        let is_no_better = reply.has_media && now.instant - send_time > MAX_REPLACING_ROUND_TRIP;
+        self.vacancy_times[slot] = (reply.is_vacant && !is_no_better).then_some(now.instant);
         self.without_media.set(slot, !reply.has_media);
         self.update_state(now);
     }

@@ -191,3 +191,22 @@ fn concurrent_publishers_register_different_numbers() {
     }
     assert!(overlap_count > 100, "both publishers registered in only {overlap_count} runs");
 }
+
+/// It would pause like the publisher, which may still send most of its frames.
+#[test]
+fn standby_behind_a_long_queue_replaces_only_a_silent_publisher() {
+    let mut cluster = start_broadcast();
+    let standby = add_standby(&mut cluster);
+    for rtt_ms in (200..=1_900).step_by(100) {
+        let link = LinkProfile { rtt_ms: rtt_ms.into(), ..LinkProfile::default() };
+        Direction::BOTH.into_iter().for_each(|direction| cluster.publishers[standby].set_default(direction, link));
+        cluster.run_for(500);
+    }
+    cluster.run_for(2_000);
+    cluster.publishers[0].node_mut().has_relay = false;
+    cluster.run_for(15_000);
+    assert_eq!(cluster.publishers[0].node().last_event, None);
+    set_outbound(&mut cluster, 0, Impairment::Blocked);
+    cluster.run_for(15_000);
+    assert!(cluster.publishers[standby].node().incarnation.is_some());
+}
