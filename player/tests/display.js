@@ -75,6 +75,7 @@ export function markText({ page }, text) {
       }
     };
     new MutationObserver(markElements).observe(document.body, { subtree: true, childList: true, characterData: true });
+    addEventListener("input", markElements);
     // A script's change of a field's value raises no event.
     addEventListener("click", markElements);
     markElements();
