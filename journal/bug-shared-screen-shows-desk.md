@@ -16,8 +16,9 @@ Its own preview therefore never holds an earlier picture. The tab's title and th
 - `display: none` moves the remaining controls under the pointer, so the rule uses `visibility`. A viewer can estimate the length of a hidden list.
 - Hiding the preview ends the echo of earlier pictures too, but leaves the user without a view of what they share.
 
-**Faults of the first fix.** It waited for three animation frames without a change. Chromium runs those while an earlier frame is still being rasterized, and one test
-run on an overloaded machine leaked five pictures. A test now compares the picker's time with the presentation time of a slow repaint. If that takes over 5 s, the browser refuses the picker.
+**Faults of the first fix.** It waited for three animation frames without a change. Chromium runs those while an earlier frame is still being rasterized, so the picker
+opened up to 1 s before the display had changed. That was found while tracing a failed test, whose own cause was a false alarm: the edge between a camera's red and blue halves is magenta.
+A test now compares the picker's time with the presentation time of a slow repaint. If that takes over 5 s, the browser refuses the picker.
 
 It also left the chat visible on the call page, whose other party knows it. A model that tested the fix showed that a guest's screen
 goes on to the audience. A guest's page now hides the chat and the safety code. A high-contrast theme revealed a draft that was only

@@ -3,12 +3,13 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 
-import { CallPage, REPORTER, SOURCE, launchChromium, startCallCluster } from "./call-page.js";
+import { CallPage, REPORTER, launchChromium, startCallCluster } from "./call-page.js";
 import { waitUntil } from "./cluster.js";
 import { DISPLAY, PictureProbe, launchOnDisplay, markText } from "./display.js";
 import { StudioPage, startStudioCluster } from "./studio-page.js";
 
-const [sourceBrowser, deskBrowser] = await Promise.all([launchChromium(SOURCE), launchOnDisplay(REPORTER)]);
+// A camera with red beside blue has a magenta edge once it is scaled.
+const [sourceBrowser, deskBrowser] = await Promise.all([launchChromium(REPORTER), launchOnDisplay(REPORTER)]);
 after(() => Promise.all([sourceBrowser.close(), deskBrowser.close()]));
 
 test("a shared screen shows no name of the desk, from its first picture on", async (context) => {
