@@ -1,14 +1,13 @@
 //! The processes of the model. Each call takes one snapshot, and returns the writes that follow from it.
 
-use blindrelay_client::admin::MemberField::{
-    self, Activation, GapSerial, IssuedSerial, RemovedActivation, RevocableSerial,
-};
+use blindrelay_client::admin::MemberField::{self, Activation, RemovedActivation, RevocableSerial};
 use blindrelay_client::admin::{Register, RemovalRecord, SubscriberState, get_repeated_serial, is_removal_overridden};
 use blindrelay_proto::Serial;
 
 use super::release_0_4::LeaseRequest;
+use super::removal::{RemovalStage, create_subscriber_entry};
 use crate::planner::{Decision, Operation, Planner, Step};
-use crate::record::{Entry, Record};
+use crate::record::Record;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Design {
@@ -29,16 +28,6 @@ pub enum Task {
     Recovery,
 }
 
-/// The next step of a removal.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum RemovalStage {
-    WriteRecord(Serial),
-    CheckRecord,
-    /// The first argument is the bound.
-    Prepare(Serial),
-    Write(Serial, Register),
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Process {
     Request(Planner),
@@ -48,37 +37,6 @@ pub enum Process {
     Recovery(Record, u8, Serial),
     /// The command of 0.4.0, with the list's register and the number of steps that it has taken.
     LeaseRemoval(Register, u8),
-}
-
-pub fn create_subscriber_entry(register: Register, state: SubscriberState) -> Entry {
-    (MemberField::Subscriber, Register { state, ..register })
-}
-
-impl RemovalStage {
-    /// The steps from `Prepare` on are those of the roster's removal, whose quorums have a model of their own.
-    pub fn plan_step(&mut self, record: &Record) -> Step {
-        let register = record.get_subscriber();
-        let (next_stage, write, decision) = match *self {
-            Self::WriteRecord(bound) => {
-                (Self::CheckRecord, (MemberField::RemovalRecord, RemovalRecord::Written(bound).to_register()), None)
-            }
-            Self::CheckRecord => {
-                let stored = record.get_removal_record();
-                let raised_bound = stored.get_raised_bound(Serial(record.get_value(IssuedSerial)), register);
-                *self = raised_bound.map_or(Self::Prepare(stored.get_bound()), Self::WriteRecord);
-                return Step { writes: Vec::new(), decision: None };
-            }
-            Self::Prepare(bound) => {
-                (Self::Write(bound, register), create_subscriber_entry(register, SubscriberState::Removing), None)
-            }
-            Self::Write(bound, read) => {
-                let serial = read.get_next_serial().max(bound).max(Serial(record.get_value(GapSerial)));
-                (*self, (MemberField::Subscriber, Register::removed(serial)), Some(Decision::Lapsed))
-            }
-        };
-        *self = next_stage;
-        Step { writes: vec![write], decision }
-    }
 }
 
 impl Process {

@@ -6,6 +6,7 @@
 
 mod actor;
 mod release_0_4;
+mod removal;
 mod state;
 
 use stateright::{Checker, HasDiscoveries, Model, Property, UniformChooser};

@@ -7,7 +7,7 @@ use blindrelay_client::admin::MemberField::{
 use blindrelay_client::admin::{Register, RemovalRecord, SubscriberState};
 use blindrelay_proto::Serial;
 
-use super::actor::{RemovalStage, create_subscriber_entry};
+use super::removal::{RemovalStage, create_subscriber_entry};
 use crate::legacy::find_legacy_removal;
 use crate::planner::{Decision, Operation, Step};
 use crate::record::{Entry, Record, Status};

@@ -4,8 +4,9 @@ use blindrelay_client::admin::MemberField::{self, Activation, GapSerial};
 use blindrelay_client::admin::{Register, SubscriberState};
 use blindrelay_proto::Serial;
 
-use super::actor::{Design, Process, RemovalStage, Task};
+use super::actor::{Design, Process, Task};
 use super::release_0_4::LeaseRequest;
+use super::removal::RemovalStage;
 use super::{NOW, TimedTask};
 use crate::planner::{Decision, Operation, Planner, Step};
 use crate::record::{Record, Status};

@@ -70,24 +70,32 @@ async fn paused_renewal_returns_no_link_that_outlives_a_later_lapse() {
 async fn paused_lapse_does_not_void_the_link_of_a_later_renewal() {
     let cluster = start_cluster(1);
     let members = &open_members(&cluster);
-    let run_case = async |step_count: usize| {
-        let name = format!("m{step_count}@example.org");
+    // The lapse runs to its end after this many steps of the renewal, or after all of them.
+    let run_case = async |(step_count, renewal_step_count): (usize, usize)| {
+        let name = format!("m{step_count}-{renewal_step_count}@example.org");
         let member = members.get_member(&name).unwrap();
         member.run_operation(SetStatus(Status::Active, 100)).await.unwrap();
         let mut lapse = pin!(member.run_operation(SetStatus(Status::Lapsed, 200)));
         let has_ended = run_steps(lapse.as_mut(), step_count).await.is_some();
-        let Outcome::Active(ticket) = member.run_operation(SetStatus(Status::Active, 300)).await.unwrap() else {
-            panic!("step_count {step_count}: the renewal is refused")
-        };
+        let mut renewal = pin!(member.run_operation(SetStatus(Status::Active, 300)));
+        let early_outcome = run_steps(renewal.as_mut(), renewal_step_count).await;
         if !has_ended {
             lapse.await.unwrap();
         }
-        assert!(matches!(member.run_operation(GetLink).await, Ok(Outcome::Active(_))), "step_count {step_count}");
-        assert!(is_valid(members, &ticket).await, "step_count {step_count}: the link is void");
+        let outcome = match early_outcome {
+            Some(outcome) => outcome,
+            None => renewal.await,
+        };
+        let Outcome::Active(ticket) = outcome.unwrap() else { panic!("{name}: the renewal is refused") };
+        assert!(matches!(member.run_operation(GetLink).await, Ok(Outcome::Active(_))), "{name}");
+        assert!(is_valid(members, &ticket).await, "{name}: the link is void");
         has_ended
     };
-    let has_ended: Vec<_> = FuturesUnordered::from_iter((0..STEP_COUNT).map(run_case)).collect().await;
-    assert!(has_ended.contains(&true), "STEP_COUNT does not cover the request");
+    for renewal_step_count in [2, 4, 6, 9, 12, usize::MAX] {
+        let cases = (0..STEP_COUNT).map(|step_count| run_case((step_count, renewal_step_count)));
+        let has_ended: Vec<_> = FuturesUnordered::from_iter(cases).collect().await;
+        assert!(has_ended.contains(&true), "STEP_COUNT does not cover the request");
+    }
 }
 
 #[tokio::test]
@@ -101,6 +109,7 @@ async fn paused_replacement_or_renewal_does_not_undo_a_removal() {
         member.run_operation(SetStatus(status, 200)).await.unwrap();
         let mut request = pin!(member.run_operation(operation));
         let early_outcome = run_steps(request.as_mut(), step_count).await;
+        let has_ended = early_outcome.is_some();
         admin.remove_subscribers(admin.get_channel("news"), &[&name]).await.unwrap();
         let outcome = match early_outcome {
             Some(outcome) => outcome,
@@ -110,9 +119,13 @@ async fn paused_replacement_or_renewal_does_not_undo_a_removal() {
             assert!(!is_valid(members, &ticket).await, "{name}: a link outlives the removal");
         }
         assert!(matches!(member.run_operation(GetLink).await, Ok(Outcome::Lapsed)), "{name}");
+        has_ended
     };
-    let cases = (0..STEP_COUNT).flat_map(|count| [(count, ReplaceLink(300)), (count, SetStatus(Status::Active, 300))]);
-    FuturesUnordered::from_iter(cases.map(run_case)).collect::<()>().await;
+    for operation in [ReplaceLink(300), SetStatus(Status::Active, 300)] {
+        let cases = (0..STEP_COUNT).map(|step_count| run_case((step_count, operation)));
+        let has_ended: Vec<_> = FuturesUnordered::from_iter(cases).collect().await;
+        assert!(has_ended.contains(&true), "STEP_COUNT does not cover {operation:?}");
+    }
 }
 
 #[tokio::test]
