@@ -32,10 +32,18 @@ All paths of two tasks, of those races and of the recovery run in CI, with rando
 | One request gave a restored removal its record while another's readmission was in flight | That check and the status also compare the record with the issued serial |
 | A command that was delayed past an activation wrote `Removed` below a link's serial, so `sync` missed its holder | Commands compare a removed register with the issued serial |
 
+**A check of the real programs** ran three instances, with clocks that were right, 40 s ahead and 15 minutes behind, while they, roster nodes and commands were killed and paused.
+Real viewers tried every link. It found no wrong answer or link, and in 20 s with 0.4.0 it found 21 answers with a void link that played, and 34 refusals of active members.
+
 The model has one register for each field. It omits the quorums, aliases, expiries, a full roster and a loss during a request.
 
 ## Cost
 
+With three nodes at a round trip of 100 ms, a replacement took 1.4 s instead of 5.4 s, and a renewal 0.8 s instead of 3.5 s. A lapse took 1.1 s, and an unchanged link 0.3 s.
+A member has 3 entries at first and 9 after a lapse and renewal, as before, and no more after further ones.
+
+- A command's removal reads four more registers of each subscriber, in two more round trips. It still takes two entries. Its time was not compared with an equal build of 0.4.0.
+- A renewed member has a second revocation in the feeds.
 - Once a loss is accepted, every member needs a new link, and a member with an activation loses imported tickets too.
 - A lapse that a full roster cannot store counts at the present time, so it also refuses a delayed renewal.
 - The service does not write the bound that administrators' issues read. So an interrupted lapse that lands late can void a ticket of `add --reissue`.
