@@ -20,10 +20,12 @@ So a generation seals without a gap up to a round trip of about 1.8 s. In the si
 
 A model that tested this fix put both publishers on one link with a round trip of 2 s. They replaced each other for good, and lost 88% of the frames where one alone lost 1%.
 So a standby with a round trip over 1.7 s replaces only a publisher that the roster no longer hears (`standby_behind_a_long_queue_replaces_only_a_silent_publisher`).
+The successor had also given up each incarnation after 2 s without a relay's subscription, which takes a round trip. It now waits for at least 1.5 round trips (`standby_waits_for_a_relay_whose_round_trip_exceeds_2_s`).
 
 Sealing under a share that nobody has stored would allow no longer round trip, and would confirm frames whose key may never arrive.
 
 **Limit.** Above a round trip of 1 s, an eviction at the embedded distributor or the death of an external one can still pause the publisher briefly.
+Without a nearer standby, a real publisher lost up to 2% of its frames at 2.0 s, and 30% at 2.1 s.
 
 ## The distributor
 

@@ -96,7 +96,10 @@ impl PublisherNode {
         } else {
             self.watcher.suspend_registration();
         }
-        let has_relay = now.instant < last_served_at + STATE_TIMEOUT;
+        // A relay takes a new incarnation only after a round trip.
+        let link_status = self.ingest.link().and_then(|link| self.connection.endpoint.get_status(link));
+        let timeout = link_status.map_or(STATE_TIMEOUT, |status| (status.rtt * 3 / 2).max(STATE_TIMEOUT));
+        let has_relay = now.instant < last_served_at + timeout;
         let sender = self.broadcast.as_ref().map(|broadcast| &broadcast.sender);
         match sender.filter(|sender| has_relay && sender.is_view_fresh(now)) {
             Some(sender) => self.key_shortage.record_sample(now.instant, sender.is_paused(now)),

@@ -289,6 +289,12 @@ fn viewers_lose_no_frame_behind_slow_distributors() {
         let events = create_growing_queue("distributor:all", rtt_ms);
         let bounds = "[expect]\n'viewers.all.delivered_percent' = { min = 99.9 }";
         assert_broadcast_passes("distributor_count = 1", "viewer_count = 10", &format!("{events}{bounds}"));
+        let events = "event = [{ at_s = 0, action = 'set_link', target = 'distributor:random', link = 'slow' }]";
+        assert_broadcast_passes(
+            "distributor_count = 2",
+            "viewer_count = 10, removals_per_s = 0.1",
+            &format!("link.slow = {{ rtt_ms = {rtt_ms} }}\n{events}\n{bounds}"),
+        );
     }
 }
 
@@ -330,5 +336,18 @@ fn viewers_play_after_a_restart_during_the_takeover_of_a_standby() {
                           {{ at_s = 3.5, action = 'kill', target = 'publisher:b', duration_s = {duration_s} }}]"
             ),
         );
+    }
+}
+
+#[test]
+fn standby_waits_for_a_relay_whose_round_trip_exceeds_2_s() {
+    let events = create_growing_queue("relay:all", 2100)
+        .replace("},]", "}, { at_s = 15, action = 'kill', target = 'publisher:b' }]");
+    let mut scenario = create_broadcast("distributor_count = 0", "viewer_count = 3, standby = true", &events);
+    (scenario.cluster.relay_count, scenario.duration_s) = (1, 40.0);
+    for seed in 1..=4 {
+        let report = simulate(&Scenario { seed, ..scenario.clone() }, &FaultConfig::default()).report;
+        let delivery = &report.viewers.timeline[32].delivery;
+        assert!(delivery.delivered_percent >= Some(99.0), "seed {seed}: {:?}", delivery.delivered_percent);
     }
 }
