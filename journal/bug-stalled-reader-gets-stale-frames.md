@@ -2,9 +2,12 @@
 
 It was a known issue. Frames were checked for their age only on arrival, and then waited in the SDK's queue, the writer's thread and the pipe, which alone holds 16 s of audio.
 
-**Fix.** Each `ReceivedFrame` states its `expiry`, from the same bound that accepted it. Bytes in a pipe cannot be withdrawn, so the sink checks every 50 ms whether the reader has taken
+**Fix.** Each `ReceivedFrame` states its `expiry`, from the anchor that accepted it. Bytes in a pipe cannot be withdrawn, so the sink checks every 50 ms whether the reader has taken
 the earlier output (`FIONREAD`), holds live audio and video back if not, and drops what expires meanwhile. That precedes the multiplexer, so MPEG-TS stays decodable. A call then requests a keyframe.
 The first version counted those frames as received and unwritten, so the `gap` events no longer added up to the frames that a reader lacked. Each is now a gap.
+
+A model that tested this fix lost frames of 4.5 s in a broadcast, also with plain ffplay. The expiry included the margin for clock rates, which reaches 6.5 s before a challenge. It now assumes equal rates
+(`expiry_does_not_shrink_as_the_bound_loosens`).
 
 Expiry was once rejected because a slow disk would lose parts of a recording. So a regular file takes frames of any age, and data and reliable frames never expire.
 

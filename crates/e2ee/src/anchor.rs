@@ -45,11 +45,12 @@ impl Anchor {
         self.bound_age(now, timestamp_ms) <= self.window.as_secs_f64()
     }
 
-    /// Returns when `timestamp_ms` leaves the window, or `now` if it has.
+    /// Returns when `timestamp_ms` leaves the window, or `now` if it has. It assumes equal clock rates, because their margin
+    /// grows to most of a window before the next challenge, which cannot lengthen an expiry that was returned.
     pub fn get_expiry(&self, now: Instant, timestamp_ms: u64) -> Instant {
         let window_s = self.window.as_secs_f64();
-        let remaining_s = (window_s - self.bound_age(now, timestamp_ms)).clamp(0.0, window_s);
-        now + Duration::from_secs_f64(remaining_s * MIN_CLOCK_RATE)
+        let age_s = (now - self.sent_at).as_secs_f64() - self.get_sender_elapsed(timestamp_ms);
+        now + Duration::from_secs_f64((window_s - age_s).clamp(0.0, window_s))
     }
 
     /// Returns whether the bound on the age of `timestamp_ms` calls for a challenge.
@@ -122,5 +123,15 @@ mod tests {
             }
             assert!(anchor.check_freshness(sent_at, read_sender_clock(ANCHOR_TIME_S - 8.4)));
         }
+    }
+}
+
+#[test]
+fn expiry_does_not_shrink_as_the_bound_loosens() {
+    let (start, window) = (Instant::ZERO + Duration::from_secs(100), Duration::from_secs(10));
+    let anchor = Anchor::new(start, window, window / 2, start, 0);
+    for elapsed_s in [0, 30] {
+        let remaining = anchor.get_expiry(start + Duration::from_secs(elapsed_s + 1), elapsed_s * 1000) - start;
+        assert_eq!((remaining.as_secs_f64() - elapsed_s as f64).round(), 10.0);
     }
 }

@@ -152,7 +152,7 @@ pub struct ReceivedFrame {
     pub timestamp_ms: u64,
     /// Whether it is one of a call's reliable frames, which count as delivered once the application has read them.
     pub is_reliable: bool,
-    /// Until when it is known to be within the window of 10 s, or of 2 s in a call. A reliable frame never expires.
+    /// When it leaves the window of 10 s, or of 2 s in a call, if both clocks have the same rate. A reliable frame never expires.
     pub expiry: Instant,
 }
 

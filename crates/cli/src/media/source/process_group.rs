@@ -1,7 +1,8 @@
 //! A shell command in a process group that does not outlive this process.
 //!
 //! Programs such as `timeout` and `setsid` leave the group. On Linux the command runs under a subreaper, so they remain
-//! its descendants, whatever they do to their group, session, parent or environment.
+//! its descendants, whatever they do to their group, session, parent or environment. In case the command kills
+//! that subreaper, they are also found by a variable that they inherit.
 
 use std::io::{self, BufReader, Read, Write};
 use std::os::fd::OwnedFd;
@@ -12,6 +13,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use blindrelay_net::process::make_subreaper;
+use blindrelay_proto::Entropy;
 use nix::sys::signal::{Signal, killpg};
 use nix::unistd::Pid;
 use serde_json::json;
@@ -25,16 +27,19 @@ const TERMINATION_TIMEOUT: Duration = Duration::from_secs(1);
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// A longer line of the command's standard error is split.
 const MAX_LOG_LINE_LENGTH: usize = 4096;
+/// Its value identifies one run of the command.
+const RUN_VARIABLE: &str = "BLINDRELAY_INPUT_RUN";
 const AUDIO_BITRATE_VARIABLE: &str = "BLINDRELAY_AUDIO_BITRATE";
-/// Defines `signal_detached SIGNAL GROUP_ID ROOT_ID`, which signals each descendant of that process outside that group.
+/// Defines `signal_detached SIGNAL GROUP_ID ROOT_ID`, which signals each descendant of that process, and each process
+/// whose environment has `$1`. Only SIGKILL also goes to the members of that group.
 /// It searches until it finds no further one, because the exit of a process gives its children another parent. The limit
 /// of the rounds ends the search in a command that keeps forking.
-const SIGNAL_FUNCTION: &str = r#"signal_detached() {
+const SIGNAL_FUNCTION: &str = r#"entry=$1; signal_detached() {
     ids=$3; previous_ids=; round=0
     while [ "$ids" != "$previous_ids" ] && [ $((round += 1)) -le 32 ]; do
         previous_ids=$ids
-        for path in $(grep -lsE "^PPid:[[:space:]]+($ids)\$" /proc/[0-9]*/status); do
-            id=${path#/proc/}; id=${id%/status}
+        for path in $(grep -lsE "^PPid:[[:space:]]+($ids)\$" /proc/[0-9]*/status; grep -lszxF "$entry" /proc/[0-9]*/environ); do
+            id=${path#/proc/}; id=${id%/*}
             case "|$ids|" in *"|$id|"*) continue; esac
             ids="$ids|$id"; read -r status < "/proc/$id/stat" || continue
             status=${status##*) ? }; status=${status#* }
@@ -46,23 +51,29 @@ const SIGNAL_FUNCTION: &str = r#"signal_detached() {
 /// The script does not inherit a handler of a signal, as it would the disposition to ignore it.
 const SUBREAPER_SCRIPT: &str = r#"trap : HUP INT TERM; exec 3>&2 2> /dev/null
 (exec "$0" -c "$1" < /dev/null 2>&3 3>&-); code=$?
-trap '' HUP INT TERM PIPE; exec > /dev/null 3>&-; echo "$code" >&0; read -r line; sleep 60"#;
+trap '' HUP INT TERM PIPE; exec > /dev/null 3>&-; echo "$code" >&0; read -r line; exec sleep 60"#;
 
 /// The leader of the group. It ends the group when its standard input closes, which the kernel also does after SIGKILL.
 /// Until it is reaped, no other group can get its ID.
 struct Watchdog {
     process: Child,
+    run_id: String,
     subreaper_id: Option<u32>,
 }
 
 impl Watchdog {
     fn spawn() -> io::Result<Self> {
+        let run_id = format!("{:016x}", Entropy::from_system().generate_u64());
         let timeout_s = TERMINATION_TIMEOUT.as_secs();
         let script = format!(
             "trap '' HUP INT TERM; read -r root; read -r line; kill -TERM 0; [ $root ] && signal_detached TERM $$ $root; \
              sleep {timeout_s}; [ $root ] && signal_detached KILL $$ $root; kill -KILL 0"
         );
-        Ok(Self { process: create_signal_command(&script).stdin(Stdio::piped()).spawn()?, subreaper_id: None })
+        Ok(Self {
+            process: create_signal_command(&script, &run_id).stdin(Stdio::piped()).spawn()?,
+            run_id,
+            subreaper_id: None,
+        })
     }
 
     fn get_group_id(&self) -> i32 {
@@ -79,7 +90,7 @@ impl Watchdog {
     fn signal_detached_processes(&self, name: &str) {
         if let Some(root_id) = self.subreaper_id {
             let script = format!("signal_detached {name} {} {root_id}", self.get_group_id());
-            let _ = create_signal_command(&script).stdin(Stdio::null()).status();
+            let _ = create_signal_command(&script, &self.run_id).stdin(Stdio::null()).status();
         }
     }
 
@@ -104,10 +115,10 @@ fn create_shell_command(script: &str, group_id: i32) -> Command {
     command
 }
 
-/// Returns a command in a new group, whose `script` can call `signal_detached`.
-fn create_signal_command(script: &str) -> Command {
+/// Returns a command in a new group, whose `script` can call `signal_detached` for the run `run_id`.
+fn create_signal_command(script: &str, run_id: &str) -> Command {
     let mut command = create_shell_command(&format!("{SIGNAL_FUNCTION}; {script}"), 0);
-    command.stdout(Stdio::null()).stderr(Stdio::null());
+    command.args(["sh", &format!("{RUN_VARIABLE}={run_id}")]).stdout(Stdio::null()).stderr(Stdio::null());
     command
 }
 
@@ -150,6 +161,7 @@ impl ProcessGroup {
         exit_code_socket.set_nonblocking(true)?;
         let mut command = create_shell_command(SUBREAPER_SCRIPT, watchdog.get_group_id());
         make_subreaper(&mut command).args([SHELL_PATH, script]).stdin(OwnedFd::from(peer_socket));
+        command.env(RUN_VARIABLE, &watchdog.run_id);
         command.envs(audio_bitrate.map(|bitrate| (AUDIO_BITRATE_VARIABLE, bitrate.to_string())));
         let mut process = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
         watchdog.set_subreaper(process.id())?;

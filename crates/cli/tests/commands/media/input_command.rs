@@ -165,6 +165,23 @@ fn encoder_in_its_own_process_group_ends_with_the_call() {
 }
 
 #[test]
+fn nested_encoder_that_ignores_sigterm_ends_when_its_caller_or_its_group_is_killed() {
+    let nested_child = "env -i timeout 600 sh -c 'trap : TERM; (trap : TERM; sh child; true); true' & wait";
+    let group_kill = "setsid sh child & until [ -s children ]; do sleep 0.02; done; kill -KILL 0";
+    for (script, kills_caller) in [(nested_child, true), (group_kill, false)] {
+        let cluster = start_cluster();
+        cluster.write_file("child", "trap '' TERM; echo $$ >> children; exec sleep 600");
+        let _listener = cluster.spawn_process("call listen");
+        let mut caller = spawn_sender(&cluster, "call dial source.invite", script);
+        wait_until(|| !list_process_ids(&cluster, "children").is_empty(), || caller.get_stderr());
+        if kills_caller {
+            caller.send_signal(Signal::Kill);
+        }
+        wait_for_end_of_processes(&cluster);
+    }
+}
+
+#[test]
 fn reliable_frame_that_the_output_refuses_fails_both_parties() {
     for track in [0, 1] {
         let cluster = start_cluster();
