@@ -13,4 +13,7 @@ request with a valid token in progress for 2 s, those that never had one first. 
 
 **Rejected.** Evicting the oldest connection at once, as the metrics server does. In a burst of valid requests, the oldest has often not been read yet.
 
+**A second find.** A model that tested the fix reopened each of 12,000 connections as soon as it was evicted. The 2 s limited the service to 2,048 new connections a second, and a quarter of the lapses
+failed or took over 3 s. An address with over 64 connections without a token now gets 0.5 s, and the kernel's queue holds 4,096.
+
 **Tests.** `crates/cli/tests/commands/membership/connections.rs`.

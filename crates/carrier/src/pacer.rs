@@ -1,5 +1,6 @@
 //! Spaces a thread's TLS handshakes, so that a flood of them leaves it time for the open sessions.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use blindrelay_proto::Instant;
@@ -8,6 +9,34 @@ use blindrelay_proto::Instant;
 const DEFAULT_RATE: f64 = 1000.0;
 /// The unused time that is credited. At the default rate, its handshakes hold the thread for under 3 ms.
 const MAX_CREDIT: Duration = Duration::from_millis(8);
+
+/// While both queues have clients, the crowded addresses get one of this many handshakes.
+const CROWDED_TURN_INTERVAL: u8 = 4;
+
+/// The clients that wait for the pacer. Those whose address has few sessions go first, but cannot starve the others.
+pub struct HandshakeQueues<T> {
+    /// The second queue has the addresses with many sessions.
+    pub queues: [VecDeque<T>; 2],
+    turn: u8,
+}
+
+impl<T> Default for HandshakeQueues<T> {
+    fn default() -> Self {
+        Self { queues: Default::default(), turn: 0 }
+    }
+}
+
+impl<T> HandshakeQueues<T> {
+    pub fn is_empty(&self) -> bool {
+        self.queues.iter().all(VecDeque::is_empty)
+    }
+
+    pub fn pop_client(&mut self) -> Option<T> {
+        self.turn = (self.turn + 1) % CROWDED_TURN_INTERVAL;
+        let index = usize::from(self.turn == 0);
+        self.queues[index].pop_front().or_else(|| self.queues[1 - index].pop_front())
+    }
+}
 
 pub struct HandshakePacer {
     interval: Duration,

@@ -18,5 +18,5 @@ pub use self::error::{ApiError, ErrorCode};
 pub use self::members::{Member, Members, Outcome};
 pub use self::planner::Operation;
 pub use self::record::{EventTime, Status};
-pub use self::server::serve_connections;
+pub use self::server::{bind_listener, serve_connections};
 pub use self::tokens::{TokenError, Tokens};

@@ -2,6 +2,8 @@
 
 use std::collections::HashMap;
 use std::convert::Infallible;
+use std::io;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
@@ -14,7 +16,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use rustls::ServerConfig;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::{AbortHandle, Id, JoinSet};
 use tokio::time::Instant;
 use tokio_rustls::TlsAcceptor;
@@ -27,6 +29,13 @@ const MAX_CONNECTION_COUNT: usize = 4096;
 const HEAD_TIMEOUT: Duration = Duration::from_secs(10);
 /// A connection has this long to present a token, or to take a response, before another may evict it.
 const MIN_IDLE_DURATION: Duration = Duration::from_secs(2);
+/// This replaces it for the connections without a token of an address that has more than the fair count of those. It bounds
+/// the rate at which the kernel's queue advances during a flood.
+const MIN_CROWDED_IDLE_DURATION: Duration = Duration::from_millis(500);
+const FAIR_ADDRESS_CONNECTION_COUNT: usize = 64;
+/// One search of the table closes up to this many.
+const MAX_EVICTION_COUNT: usize = 128;
+const LISTEN_BACKLOG: u32 = 4096;
 /// The most bytes of a request's head.
 const MAX_HEAD_LENGTH: usize = 16 << 10;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(10);
@@ -40,12 +49,6 @@ enum Activity {
     Idle(Instant),
     /// A request with a valid token is in progress.
     Busy,
-}
-
-impl Activity {
-    fn is_evictable(self, now: Instant) -> bool {
-        matches!(self, Self::Unauthorized(time) | Self::Idle(time) if now >= time + MIN_IDLE_DURATION)
-    }
 }
 
 #[derive(Clone)]
@@ -97,11 +100,17 @@ impl Connection {
     }
 }
 
+struct Entry {
+    task: AbortHandle,
+    address: IpAddr,
+    activity: Arc<Mutex<Activity>>,
+}
+
 /// The open connections. They outlive it, so that the requests in progress get their responses after a stop signal.
 #[derive(Default)]
 struct ConnectionTable {
     tasks: JoinSet<()>,
-    entries: HashMap<Id, (AbortHandle, Arc<Mutex<Activity>>)>,
+    entries: HashMap<Id, Entry>,
 }
 
 impl ConnectionTable {
@@ -113,18 +122,28 @@ impl ConnectionTable {
         self.tasks.len()
     }
 
-    /// Closes one connection that is not in use, and returns whether there was one.
-    async fn evict_connection(&mut self) -> bool {
-        let now = Instant::now();
-        let activities = (self.entries.values())
-            .map(|(handle, activity)| (*activity.lock().unwrap_or_else(PoisonError::into_inner), handle));
-        let candidates = activities.filter(|(activity, _)| activity.is_evictable(now));
-        let Some((_, handle)) = candidates.min_by_key(|(activity, _)| *activity) else { return false };
-        handle.abort();
-        while !handle.is_finished() {
+    /// Closes up to [`MAX_EVICTION_COUNT`] connections that are not in use, and returns their number.
+    async fn evict_connections(&mut self) -> usize {
+        let (now, mut unauthorized_counts) = (Instant::now(), HashMap::<IpAddr, usize>::new());
+        let get_activity = |entry: &Entry| *entry.activity.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut candidates = Vec::from_iter(self.entries.values().map(|entry| (get_activity(entry), entry)));
+        for (_, entry) in candidates.iter().filter(|(activity, _)| matches!(activity, Activity::Unauthorized(_))) {
+            *unauthorized_counts.entry(entry.address).or_default() += 1;
+        }
+        candidates.retain(|(activity, entry)| match *activity {
+            Activity::Unauthorized(time) if unauthorized_counts[&entry.address] > FAIR_ADDRESS_CONNECTION_COUNT => {
+                now >= time + MIN_CROWDED_IDLE_DURATION
+            }
+            Activity::Unauthorized(time) | Activity::Idle(time) => now >= time + MIN_IDLE_DURATION,
+            Activity::Busy => false,
+        });
+        candidates.sort_unstable_by_key(|(activity, _)| *activity);
+        candidates.truncate(MAX_EVICTION_COUNT);
+        candidates.iter().for_each(|(_, entry)| entry.task.abort());
+        while candidates.iter().any(|(_, entry)| !entry.task.is_finished()) {
             tokio::task::yield_now().await;
         }
-        true
+        candidates.len()
     }
 }
 
@@ -132,6 +151,14 @@ impl Drop for ConnectionTable {
     fn drop(&mut self) {
         self.tasks.detach_all();
     }
+}
+
+/// Listens on `address`, with a queue that holds a burst of webhooks.
+pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
 }
 
 /// Answers the requests on `listener`, with at most `descriptor_count` connections. It never returns.
@@ -145,21 +172,21 @@ pub async fn serve_connections(
     let (mut table, max_connection_count) =
         (ConnectionTable::default(), descriptor_count.clamp(1, MAX_CONNECTION_COUNT));
     loop {
-        let Ok((stream, _)) = listener.accept().await else {
+        let Ok((stream, address)) = listener.accept().await else {
             service.count_event("accept_failed");
             tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
             continue;
         };
         while table.count_connections() >= max_connection_count {
-            if table.evict_connection().await {
-                service.count_event("connection_evicted");
-            } else {
+            let evicted_count = table.evict_connections().await;
+            (0..evicted_count).for_each(|_| service.count_event("connection_evicted"));
+            if evicted_count == 0 {
                 tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
             }
         }
         let activity = Arc::new(Mutex::new(Activity::Unauthorized(Instant::now())));
         let connection = Connection { service: service.clone(), router: router.clone(), activity: activity.clone() };
-        let handle = table.tasks.spawn(connection.serve_stream(stream, acceptor.clone()));
-        table.entries.insert(handle.id(), (handle, activity));
+        let task = table.tasks.spawn(connection.serve_stream(stream, acceptor.clone()));
+        table.entries.insert(task.id(), Entry { task, address: address.ip(), activity });
     }
 }

@@ -280,7 +280,9 @@ impl RosterWatcher {
             self.registration.handle_probe_reply(now, slot, send_time, &reply);
         }
         // Key distributors admit whomever the nodes allow, so a node that has lost a removal must let no key be drawn.
-        let is_current = self.links.has_manifests(reply.manifest) && self.receipts.is_node_complete(slot);
+        let is_complete =
+            self.view.get_send_time(reply.nonce).is_some_and(|time| self.receipts.check_reply(slot, time));
+        let is_current = is_complete && self.links.has_manifests(reply.manifest);
         self.view.handle_reply(slot, is_current, reply, !is_datagram);
     }
 

@@ -17,7 +17,7 @@ use socket2::{Domain, SockAddr, Socket, Type};
 
 use super::interface::{FIRST_TOKEN, Listener};
 use crate::admission::SessionTable;
-use crate::pacer::HandshakePacer;
+use crate::pacer::{HandshakePacer, HandshakeQueues};
 use crate::session::{Event, SessionId};
 use crate::tls::CertificateResolver;
 use crate::web_socket::{ReadState, ServerConfig, Session, SessionClosed};
@@ -62,9 +62,8 @@ pub struct WebSocketListener {
     throttled_ids: VecDeque<SessionId>,
     /// When `throttled_ids` are read again.
     resume_time: Option<Instant>,
-    /// The sessions whose ClientHello waits for the pacer. The second queue has the addresses with many sessions, and is
-    /// served only while the first is empty.
-    hello_queues: [VecDeque<SessionId>; 2],
+    /// The sessions whose ClientHello waits for the pacer.
+    hellos: HandshakeQueues<SessionId>,
     unflushed_ids: Vec<SessionId>,
     /// When to accept connections. `None` waits for the socket.
     accept_time: Option<Instant>,
@@ -94,7 +93,7 @@ impl WebSocketListener {
                 ready_ids: VecDeque::new(),
                 throttled_ids: VecDeque::new(),
                 resume_time: None,
-                hello_queues: Default::default(),
+                hellos: Default::default(),
                 unflushed_ids: Vec::new(),
                 accept_time: None,
                 pacer: HandshakePacer::default(),
@@ -125,7 +124,7 @@ impl WebSocketListener {
     /// Starts the TLS handshakes that the pacer allows.
     fn answer_hellos(&mut self, now: Instant) {
         while self.pacer.next_time() <= now
-            && let Some(id) = self.hello_queues.iter_mut().find_map(VecDeque::pop_front)
+            && let Some(id) = self.hellos.pop_client()
         {
             let Some(entry) = self.schedule_flush(id).filter(|entry| entry.has_unanswered_hello()) else { continue };
             entry.is_closed = entry.session.answer_hello().is_err();
@@ -153,8 +152,8 @@ impl WebSocketListener {
             }
             Ok(ReadState::HelloReceived) => {
                 let index = usize::from(entry.session.is_address_crowded());
-                if self.hello_queues[index].len() < MAX_QUEUED_COUNT {
-                    self.hello_queues[index].push_back(id);
+                if self.hellos.queues[index].len() < MAX_QUEUED_COUNT {
+                    self.hellos.queues[index].push_back(id);
                 } else {
                     self.table.count_event("handshake_queue_full");
                     self.close_session(now, id);
@@ -237,7 +236,7 @@ impl Listener for WebSocketListener {
             for id in expired.map(|(index, _)| SessionId(index)).collect::<Vec<_>>() {
                 self.close_session(now, id);
             }
-            for queue in &mut self.hello_queues {
+            for queue in &mut self.hellos.queues {
                 queue.retain(|id| self.entries.get(id.0).is_some_and(Entry::has_unanswered_hello));
             }
         }
@@ -260,7 +259,7 @@ impl Listener for WebSocketListener {
         if !self.ready_ids.is_empty() || !self.unflushed_ids.is_empty() {
             return Some(Instant::ZERO);
         }
-        let hello_time = self.hello_queues.iter().any(|queue| !queue.is_empty()).then_some(self.pacer.next_time());
+        let hello_time = (!self.hellos.is_empty()).then_some(self.pacer.next_time());
         let sweep_time = (!self.entries.is_empty()).then_some(self.sweep_time);
         find_earliest([self.accept_time, hello_time, self.resume_time, sweep_time])
     }

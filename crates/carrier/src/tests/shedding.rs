@@ -116,9 +116,9 @@ fn busy_server_reads_every_packet_of_a_slow_handshake_until_its_timeout() {
     let mut network = Network::<Client>::new(0, 0);
     add_sessions(&mut network);
     network.connect_client();
-    network.run_for(Duration::from_secs(8));
+    network.run_for(Duration::from_millis(9500));
     assert_eq!(network.read_count, network.uplink_packet_count - network.uplink.len());
-    network.run_for(Duration::from_secs(5));
+    network.run_for(Duration::from_secs(2));
     assert!(network.read_count < network.uplink_packet_count - network.uplink.len());
 }
 

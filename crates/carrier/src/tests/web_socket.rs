@@ -156,3 +156,16 @@ fn hello_from_an_address_with_few_sessions_goes_first() {
     let answered_count = crowd.iter().filter(|stream| has_reply(stream)).count();
     assert!(answered_count < 20, "answered_count = {answered_count}");
 }
+
+#[test]
+fn hellos_from_many_addresses_do_not_starve_a_crowded_one() {
+    let mut fixture = Fixture::start(true);
+    fixture.listener.set_handshake_rate(10.0);
+    let hello = create_client_hello();
+    let _idle_streams = Vec::from_iter((0..10).map(|_| fixture.connect_client(1, &[])));
+    let others = Vec::from_iter((2..62).map(|host| fixture.connect_client(host, &hello)));
+    let stream = fixture.connect_client(1, &hello);
+    fixture.run_until(|_| has_reply(&stream));
+    let answered_count = others.iter().filter(|stream| has_reply(stream)).count();
+    assert!(answered_count < 20, "answered_count = {answered_count}");
+}

@@ -3,7 +3,6 @@
 //! A handshake costs as much as sending a stream for a second, and anybody can ask for one. So each step is limited:
 //! the packets whose keys are derived, the handshakes of unproven addresses, those of each proven one, and their sum.
 
-use std::collections::VecDeque;
 use std::hash::{BuildHasher, RandomState};
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -15,7 +14,7 @@ use quinn_proto::{Endpoint, Incoming, Transmit};
 
 use super::handshake::Phase;
 use crate::admission::{ClientAddress, SessionTable};
-use crate::pacer::HandshakePacer;
+use crate::pacer::{HandshakePacer, HandshakeQueues};
 
 /// The most handshakes in progress whose source address is unproven. Further clients must first answer a QUIC retry.
 const MAX_UNVALIDATED_COUNT: usize = 256;
@@ -40,8 +39,7 @@ struct Request {
 
 pub struct Acceptor {
     pub pacer: HandshakePacer,
-    /// The second queue has the proven addresses with many sessions. It is served only while the first is empty.
-    queues: [VecDeque<Request>; 2],
+    requests: HandshakeQueues<Request>,
     /// Each client in [`Phase::Unvalidated`] holds a clone.
     unvalidated_slot: Arc<()>,
     packet_limit: RateLimit,
@@ -54,7 +52,7 @@ impl Acceptor {
     pub fn new(table: Arc<SessionTable>) -> Self {
         Self {
             pacer: HandshakePacer::default(),
-            queues: Default::default(),
+            requests: Default::default(),
             unvalidated_slot: Arc::default(),
             packet_limit: RateLimit::default(),
             address_limits: vec![RateLimit::default(); ADDRESS_BUCKET_COUNT],
@@ -87,7 +85,7 @@ impl Acceptor {
         let phase = if incoming.remote_address_validated() {
             Phase::admit_client(now, incoming.remote_address(), &self.table)
         } else if Arc::strong_count(&self.unvalidated_slot) <= MAX_UNVALIDATED_COUNT
-            && self.pacer.interval() * self.queues[0].len() as u32 <= MAX_UNVALIDATED_DELAY
+            && self.pacer.interval() * self.requests.queues[0].len() as u32 <= MAX_UNVALIDATED_DELAY
         {
             Some(Phase::Unvalidated { _slot: self.unvalidated_slot.clone() })
         } else {
@@ -96,7 +94,7 @@ impl Acceptor {
         };
         let Some(phase) = phase else { return Some(endpoint.refuse(incoming, buffer)) };
         let is_crowded = matches!(&phase, Phase::Admitted(permit) if permit.is_address_crowded());
-        let queue = &mut self.queues[usize::from(is_crowded)];
+        let queue = &mut self.requests.queues[usize::from(is_crowded)];
         if queue.len() < MAX_QUEUED_COUNT {
             queue.push_back(Request { deadline: now + MAX_QUEUE_DELAY, incoming, phase });
         } else {
@@ -108,7 +106,7 @@ impl Acceptor {
 
     /// Returns the next client whose handshake may start.
     pub fn take_request(&mut self, now: Instant, endpoint: &mut Endpoint) -> Option<(Incoming, Phase)> {
-        for queue in &mut self.queues {
+        for queue in &mut self.requests.queues {
             while let Some(request) = queue.pop_front_if(|request| request.deadline <= now) {
                 self.table.count_event("handshake_queue_timeout");
                 endpoint.ignore(request.incoming);
@@ -117,18 +115,22 @@ impl Acceptor {
         if now < self.pacer.next_time() {
             return None;
         }
-        let request = self.queues.iter_mut().find_map(VecDeque::pop_front)?;
+        let request = self.requests.pop_client()?;
         self.pacer.record_handshake(now);
         Some((request.incoming, request.phase))
     }
 
     /// Discards the waiting clients.
     pub fn clear_queues(&mut self, endpoint: &mut Endpoint) {
-        self.queues.iter_mut().flat_map(|queue| queue.drain(..)).for_each(|request| endpoint.ignore(request.incoming));
+        self.requests
+            .queues
+            .iter_mut()
+            .flat_map(|queue| queue.drain(..))
+            .for_each(|request| endpoint.ignore(request.incoming));
     }
 
     /// Returns when [`take_request`](Self::take_request) has a client.
     pub fn poll_timeout(&self) -> Option<Instant> {
-        self.queues.iter().any(|queue| !queue.is_empty()).then_some(self.pacer.next_time())
+        (!self.requests.is_empty()).then_some(self.pacer.next_time())
     }
 }

@@ -9,12 +9,11 @@ use anyhow::{Context as _, Result};
 use blindrelay_carrier::create_tls_config;
 use blindrelay_client::admin::{Admin, AdminError};
 use blindrelay_client::store::{StagedFile, read_text};
-use blindrelay_membership::{Members, Service, Tokens, serve_connections};
+use blindrelay_membership::{Members, Service, Tokens, bind_listener, serve_connections};
 use blindrelay_net::get_now;
 use blindrelay_proto::{Credential, Entropy, Role, Signed};
 use clap::{Args, Subcommand};
 use data_encoding::HEXLOWER;
-use tokio::net::TcpListener;
 use tracing::{info, warn};
 use url::Url;
 use zeroize::Zeroizing;
@@ -94,8 +93,7 @@ impl MembershipCommand {
         }
         let service = Arc::new(Service::new(members, options.link.clone(), load_tokens(&options.tokens)?));
         let mut signals = StopSignals::register()?;
-        let listener =
-            TcpListener::bind(options.listen).await.with_context(|| format!("cannot listen on {}", options.listen))?;
+        let listener = bind_listener(options.listen).with_context(|| format!("cannot listen on {}", options.listen))?;
         let metrics = MetricsServer::start(options.metrics)?;
         let descriptor_count = count_client_descriptors()?;
         context.output.start_log_thread()?;

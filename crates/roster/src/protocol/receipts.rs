@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use blindrelay_proto::{Serial, SubscriberId, VerifyingKey};
+use blindrelay_proto::{Instant, Serial, SubscriberId, VerifyingKey};
 
 use super::quorum::SlotSet;
 use crate::message::{Cursor, MAX_RECEIPT_COUNT, Receipt, Request, Revocation};
@@ -22,6 +22,10 @@ struct NodeReceipts {
     is_check_due: bool,
     /// The nonce of the request in flight, and the indices of its receipts.
     in_flight: Option<(u64, Vec<usize>)>,
+    /// Whether the node has needed a receipt since it began to serve.
+    has_needed_receipts: bool,
+    /// The send time of the first probe that it has answered since then.
+    first_probe_time: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -31,6 +35,8 @@ pub struct ReceiptLog {
     /// The highest revoked serial of each subscriber, and the slots for which a receipt has it.
     serials: BTreeMap<SubscriberId, (Serial, SlotSet)>,
     nonce: u64,
+    /// The send time of the newest probe that a node has answered which needed no receipt.
+    intact_probe_time: Option<Instant>,
 }
 
 impl ReceiptLog {
@@ -68,13 +74,20 @@ impl ReceiptLog {
         let node = &mut self.nodes[slot].1;
         node.is_check_due = !node.receipts.is_empty();
         node.missing_indices.clear();
-        node.in_flight = None;
+        (node.in_flight, node.has_needed_receipts, node.first_probe_time) = (None, false, None);
     }
 
-    /// Returns whether the node in `slot` is known to have every revocation that it has signed.
-    pub fn is_node_complete(&self, slot: usize) -> bool {
-        let node = &self.nodes[slot].1;
-        !node.is_check_due && node.in_flight.is_none() && node.missing_indices.is_empty()
+    /// Records that the node in `slot` has answered the probe of `send_time`, and returns whether it can have lost no
+    /// revocation. That holds if it has all that it has signed, or if it serves beside an intact node, from which it has
+    /// then caught up.
+    pub fn check_reply(&mut self, slot: usize, send_time: Instant) -> bool {
+        let node = &mut self.nodes[slot].1;
+        let first_probe_time = *node.first_probe_time.get_or_insert(send_time);
+        let is_complete = !node.is_check_due && node.in_flight.is_none() && node.missing_indices.is_empty();
+        if is_complete && !node.has_needed_receipts && !node.receipts.is_empty() {
+            self.intact_probe_time = self.intact_probe_time.max(Some(send_time));
+        }
+        is_complete || self.intact_probe_time > Some(first_probe_time)
     }
 
     /// Returns the request that is due for the node in `slot`. The newest receipts go first.
@@ -110,6 +123,7 @@ impl ReceiptLog {
                 *cursor = log_end;
             } else {
                 node.missing_indices.push(index);
+                node.has_needed_receipts = true;
             }
         }
     }

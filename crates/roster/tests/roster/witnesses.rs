@@ -1,5 +1,8 @@
 //! Disk snapshots whose rollback no peer of the restored membership can see.
 
+use std::time::Duration;
+
+use blindrelay_net::LinkProfile;
 use blindrelay_proto::{Identity, Role, Serial};
 use blindrelay_roster::SubscriberState::{Active, Unknown};
 
@@ -44,6 +47,21 @@ fn publisher_gets_no_view_from_a_roster_that_lacks_its_removals() {
     cluster.wait_until(|cluster| cluster.publishers[0].node().view_time > Some(rollback_time));
     let restored_counts = [0, 1, 2].map(|slot| cluster.get_node(slot).get_stats().restored_count);
     assert!(restored_counts.iter().filter(|count| **count == 1000).count() >= 2, "{restored_counts:?}");
+}
+
+#[test]
+fn node_that_has_recovered_from_its_peers_counts_at_once() {
+    let link = LinkProfile { rtt_ms: 150.0, ..LinkProfile::default() }.into();
+    let mut cluster = Cluster::start_with_history(3, link, 1, 4000);
+    cluster.start_publisher();
+    cluster.run_for(60_000);
+    cluster.wipe_node(0);
+    cluster.wait_until_serving();
+    cluster.run_for(1_500);
+    cluster.cut_power(1);
+    cluster.run_for(1_500);
+    let view_age = cluster.now.instant - cluster.publishers[0].node().view_time.unwrap();
+    assert!(view_age < Duration::from_secs(1), "view_age = {view_age:?}");
 }
 
 #[test]
