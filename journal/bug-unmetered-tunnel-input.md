@@ -5,7 +5,7 @@ A model that tested the limits found the first two faults on real relays. A mode
 | How it showed | Cause | Fix |
 | --- | --- | --- |
 | One address sent WebSocket pings at 50 Mbit/s, and the relay's UDP viewers got 0 to 14% of their audio in time | Only datagrams were charged to the address | Over two pings a second close the session. So do 37 KiB that carry no datagram, because empty fragments and TLS records never surface as messages. An address beyond its rate is not read, so TCP holds its input back |
-| Twelve addresses opened and closed empty connections, and others' TLS handshakes took 3 s | `accept` was charged to the handshake pacer, and the rest waited in the kernel's queue, in order of arrival | Connections are accepted at once. A complete ClientHello waits in one of two queues, and addresses with few sessions get three of four turns |
+| Twelve addresses opened and closed empty connections, and others' TLS handshakes took 3 s | `accept` was charged to the handshake pacer, and the rest waited in the kernel's queue, in order of arrival | Connections are accepted at once. A complete ClientHello waits in one of two queues, and addresses with few sessions get seven of eight turns |
 | QUIC's PING and PATH_CHALLENGE got a reply each, without a limit | As for pings | Every frame counts as a datagram, but for padding, a close and one acknowledgement in a packet. So does each packet before the session's first datagram, and each from a new address |
 | Such input lowered a relay's measured speed, and so withheld video | The capacity model does not count it | It is now bounded for each address, as datagrams are |
 | A busy relay dropped 15 of 16 short packets of a handshake that took over 3 s | The kernel's filter exempted only the three newest tags | It exempts all tags from that of the oldest handshake in progress, for up to 10 s |

@@ -11,7 +11,7 @@ const DEFAULT_RATE: f64 = 1000.0;
 const MAX_CREDIT: Duration = Duration::from_millis(8);
 
 /// While both queues have clients, the crowded addresses get one of this many handshakes.
-const CROWDED_TURN_INTERVAL: u8 = 4;
+const CROWDED_TURN_INTERVAL: u8 = 8;
 
 /// The clients that wait for the pacer. Those whose address has few sessions go first, but cannot starve the others.
 pub struct HandshakeQueues<T> {
