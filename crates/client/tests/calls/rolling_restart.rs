@@ -2,10 +2,10 @@
 
 use std::ops::Range;
 
-use blindrelay_client::{CallEvent, LinkProfile};
+use blindrelay_client::{CallEvent, Frame, LinkProfile, Track};
 use blindrelay_proto::Entropy;
 
-use crate::network::Network;
+use crate::network::{Network, Shaper};
 use crate::paths::send_frames;
 
 const RELAY_COUNT: u8 = 5;
@@ -69,4 +69,41 @@ fn measure_max_silence_ms(seed: u64) -> usize {
 fn rolling_restart_interrupts_a_call_for_at_most_400_ms() {
     let silences_ms = Vec::from_iter((0..40).chain([1032]).map(measure_max_silence_ms));
     assert!(silences_ms.iter().all(|silence_ms| *silence_ms <= 400), "longest silences by seed: {silences_ms:?}");
+}
+
+/// The source's link is slow while the call is set up, which is when its standby measures the path. Much later, the
+/// call's relay drains. Returns the frames that the source lacks from then on.
+fn count_losses_after_slow_setup(seed: u64, is_uplink_slow: bool) -> usize {
+    let mut network = Network::new(3, seed);
+    let caller = network.add_caller(LinkProfile { rtt_ms: 80.0, ..LinkProfile::default() });
+    network.parties[caller].inbound_shaper = Some(Shaper::new_link(100, 1000));
+    network.parties[caller].shaper = is_uplink_slow.then(|| Shaper::new_link(100, 1000));
+    network.run_for(4000);
+    (network.parties[caller].inbound_shaper, network.parties[caller].shaper) = (None, None);
+    network.run_for(3000);
+    for index in 0..1250_usize {
+        if index == 1000 {
+            network.events[caller].clear();
+            let address = network.parties[caller].node.node().get_relay();
+            let relay = network.relays.iter_mut().find(|relay| Some(relay.address) == address).unwrap();
+            relay.node.node_mut().start_drain(network.now);
+        }
+        let frame = Frame { track: Track::Video, is_keyframe: index.is_multiple_of(50), payload: vec![0; 1500].into() };
+        network.parties[0].node.node_mut().send_frame(network.now, &frame).unwrap();
+        send_frames(&mut network, 1);
+    }
+    network.events[caller].iter().filter(|event| matches!(event, CallEvent::Gap { .. })).count()
+}
+
+#[test]
+#[should_panic(expected = "gaps by seed")]
+fn move_keeps_the_video_after_the_standby_was_briefly_slow() {
+    assert_eq!([0, 1, 2, 3].map(|seed| count_losses_after_slow_setup(seed, false)), [0; 4], "gaps by seed");
+}
+
+/// With both directions slow, the call leaves its first relay, whose link then counts as congested for good.
+#[test]
+#[should_panic(expected = "gaps by seed")]
+fn move_keeps_the_video_at_a_relay_that_the_call_has_left_for_congestion() {
+    assert_eq!([0, 1, 2, 3].map(|seed| count_losses_after_slow_setup(seed, true)), [0; 4], "gaps by seed");
 }

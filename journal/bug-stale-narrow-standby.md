@@ -1,0 +1,19 @@
+# A standby that once seemed narrow costs a move its video (open)
+
+The rolling restart of real relays, which a model that tested calls wrote, still [lost frames](random-misses.md#a-rolling-restart) in 0.4.0.
+
+**How it showed.** With debug logs, ten calls lost 18 frames once in 990 restarts. The new relay had started its feed towards the source without video, on a link that was 5 s old and had carried none.
+
+**Cause.** A relay probes before it sends video to a link that seems narrow. A standby measures its path only with the few short trains of its set-up, and keeps that rate for as long as it is idle.
+The logged link was set up while the host was overloaded. The simulator never showed it, because its hosts do not stall. It does with a shaper during the set-up: 32 single frames, as in the real runs.
+
+A link that the call has left for congestion keeps that state in the same way.
+
+**A failed fix.** `experiments/idle-link-trains.patch` measures an idle link that seems narrow again, with six pings after 1, 3, 7 and 15 s. The standby then counted as wide, so the call moved there
+early, and the later move met the stale congestion of the first link: 4 of 4 seeds lost frames instead of 2. The trains also cost a narrow call audio after an outage (77% arrived, against a bound of 80%).
+
+**Rejected without a trial.** Requiring that both directions seem narrow. One stall can spread the trains of both.
+
+**To try.** The relay cannot tell whether the bottleneck was the party's own link, and the party can. It could tell the new relay whether its last path carried the video, in place of both guesses.
+
+**Tests.** The expected failures `move_keeps_the_video_after_the_standby_was_briefly_slow` and `move_keeps_the_video_at_a_relay_that_the_call_has_left_for_congestion`.
