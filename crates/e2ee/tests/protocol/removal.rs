@@ -285,8 +285,9 @@ fn dead_sessions_do_not_keep_a_returning_device_out() {
     broadcast.run(2000);
     assert_eq!(broadcast.viewers[laptop].refusal, None);
     // A frame's expiry depends on each viewer's bound on its age.
-    let get_last_frame = |index: usize| broadcast.viewers[index].frames.last().map(|it| (&it.frame, it.position));
-    assert_eq!(get_last_frame(laptop), get_last_frame(tablet));
+    let [mut actual, expected] = [laptop, tablet].map(|index| broadcast.viewers[index].frames.last().unwrap().clone());
+    actual.expiry = expected.expiry;
+    assert_eq!(actual, expected);
     [tablet, phone].into_iter().for_each(|index| broadcast.assert_gapless(index));
 }
 
