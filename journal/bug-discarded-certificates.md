@@ -14,6 +14,8 @@ By the code, so did a failed download or a wrong clock. A restart forgot the bac
 - No order follows an issuance for 36 h, or for half of the validity if that is less.
 - The time of the next order is stored, before each attempt. It honors `Retry-After` up to a week.
 
+A model that tested the fix found that an order whose account the authority had lost was repeated for 36 h. A lasting refusal now ends the order (`order_that_the_authority_has_lost_is_replaced`).
+
 **Cost.** A restart no longer orders at once after the cause of a failure was repaired; the log names the file to delete.
 The order and an unstored certificate are only in memory, so each restart on a full disk can still spend one certificate.
 

@@ -53,7 +53,8 @@ pub fn follow_manifest(context: &Context, options: &FollowOptions) -> Result<()>
     let monitor = options.credential.as_deref().map(load_monitor).transpose()?;
     let is_stop_requested = register_stop_flag()?;
     context.output.start_log_thread()?;
-    options.update_files(&mut trust)?;
+    let _ = options.refresh_trust(&mut trust);
+    options.write_outputs(&trust)?;
     let (mut next_time, mut last_error, mut expiry_warning) = (Instant::now(), None, ExpiryWarning::default());
     while !is_stop_requested.load(Ordering::Relaxed) {
         if Instant::now() < next_time {
@@ -63,11 +64,10 @@ pub fn follow_manifest(context: &Context, options: &FollowOptions) -> Result<()>
         if let Some(monitor) = &monitor {
             expiry_warning.log_if_due(monitor.credential().expiry, CREDENTIAL_EXPIRY_MESSAGE);
         }
-        let result = fetch_newest_trust(&trust).and_then(|newest| {
-            trust = newest.context("no node of the manifest answers; if all have moved, copy the new manifest here")?;
+        let result = options.refresh_trust(&mut trust).and_then(|()| {
             monitor.as_ref().map_or(Ok(()), |monitor| block_on(update_enrolled_relays(monitor, &mut trust)))
         });
-        let result = options.update_files(&mut trust).and(result);
+        let result = options.write_outputs(&trust).and(result);
         let error = result.err().map(|error| format!("{error:#}"));
         if let Some(error) = error.as_ref().filter(|_| error != last_error) {
             warn!(error, "the files may be out of date");
@@ -86,11 +86,21 @@ async fn update_enrolled_relays(monitor: &CredentialFile, trust: &mut Trust) -> 
 }
 
 impl FollowOptions {
-    /// Merges the files into `trust`, and writes the result. A file that cannot be written keeps no other from being updated.
-    fn update_files(&self, trust: &mut Trust) -> Result<()> {
-        // An operator may replace any copy, as after all nodes have moved.
-        let paths = self.sites.iter().map(|site| site.join(MANIFEST_PATH)).chain([self.manifest.clone()]);
-        paths.filter_map(|path| read_trust(&path).ok()).for_each(|stored| _ = trust.merge(&stored));
+    /// Merges the nodes' manifests into `trust`. The sites' copies count only if no node answers, as after all have moved,
+    /// because such a copy may never be pushed.
+    fn refresh_trust(&self, trust: &mut Trust) -> Result<()> {
+        read_trust(&self.manifest).iter().for_each(|stored| _ = trust.merge(stored));
+        let newest = fetch_newest_trust(trust);
+        if !matches!(newest, Ok(Some(_))) {
+            let copies = self.sites.iter().filter_map(|site| read_trust(&site.join(MANIFEST_PATH)).ok());
+            copies.for_each(|stored| _ = trust.merge(&stored));
+        }
+        *trust = newest?.context("no node of the manifest answers; if all have moved, copy the new manifest here")?;
+        Ok(())
+    }
+
+    /// A file that cannot be written keeps no other from being updated.
+    fn write_outputs(&self, trust: &Trust) -> Result<()> {
         let (file, manifest) = ManifestFile::from_trust(trust).zip(trust.manifest()).context("there is no manifest")?;
         let mut results = vec![save_trust(trust, &self.manifest).map(drop).map_err(Into::into)];
         results.extend(self.sites.iter().map(|site| write_public_file(&site.join(MANIFEST_PATH), &file.to_text())));

@@ -1,4 +1,7 @@
-"""A proxy for Pebble that refuses one request. Usage: PORT AUTHORITY_PORT PATH_PREFIX RETRY_AFTER_S."""
+"""A proxy for Pebble that refuses one request. Usage: PORT AUTHORITY_PORT PATH_PREFIX RETRY_AFTER_S.
+
+With RETRY_AFTER_S 0, it instead refuses the first such path for good, as an authority that has lost the account.
+"""
 
 import ssl
 import sys
@@ -10,10 +13,15 @@ port, authority_port, path_prefix, retry_after_s = sys.argv[1:]
 
 class Handler(BaseHTTPRequestHandler):
     has_refused = False
+    lost_path = None
 
     def forward_request(self):
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-        if self.path.startswith(path_prefix) and not Handler.has_refused:
+        if self.path.startswith(path_prefix) and retry_after_s == "0" and Handler.lost_path in (None, self.path):
+            Handler.lost_path = self.path
+            status, headers = 400, []
+            content = b'{"type": "urn:ietf:params:acme:error:accountDoesNotExist", "status": 400}'
+        elif self.path.startswith(path_prefix) and retry_after_s != "0" and not Handler.has_refused:
             Handler.has_refused = True
             status, headers = 429, [("Retry-After", retry_after_s)]
             content = b'{"type": "urn:ietf:params:acme:error:rateLimited", "status": 429}'

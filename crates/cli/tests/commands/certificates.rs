@@ -172,6 +172,16 @@ fn failed_download_is_repeated_without_another_issuance() {
 }
 
 #[test]
+fn order_that_the_authority_has_lost_is_replaced() {
+    let (workspace, ports) = (Workspace::new(), [(); 3].map(|()| Port::reserve()));
+    let Some(authority) = Authority::start(ports[0].number, 90 * 86_400) else { return };
+    let _proxy = authority.start_proxy(&ports[2], "/certZ/", 0);
+    let gateway = authority.spawn_server_at(&workspace, &format_gateway_arguments(&ports), &ports[2]);
+    gateway.wait_for_stderr("accountDoesNotExist");
+    gateway.wait_for_stderr("obtained a certificate");
+}
+
+#[test]
 fn delay_that_the_authority_requests_outlasts_a_restart() {
     let (workspace, ports) = (Workspace::new(), [(); 3].map(|()| Port::reserve()));
     let Some(authority) = Authority::start(ports[0].number, 90 * 86_400) else { return };

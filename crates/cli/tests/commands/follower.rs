@@ -84,3 +84,15 @@ fn follower_that_reaches_no_node_warns_and_keeps_a_newer_manifest_of_the_site() 
         assert_eq!(host.read_file(path), cluster.read_file("manifest"), "{path}");
     }
 }
+
+#[test]
+fn site_returns_to_the_clusters_manifest_after_a_copy_that_is_not_pushed() {
+    let (cluster, host) = (Cluster::start(1, 1), Workspace::new());
+    let pushed_manifest = cluster.read_file("manifest");
+    host.write_file("manifest", &pushed_manifest);
+    std::fs::create_dir(host.get_path("player")).unwrap();
+    cluster.run_command("manifest sign hosts.txt");
+    host.write_file("player/manifest", cluster.read_file("manifest"));
+    let follower = host.spawn_process("manifest follow --site player");
+    wait_until(|| host.read_file("player/manifest") == pushed_manifest, || follower.get_stderr());
+}

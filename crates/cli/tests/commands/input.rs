@@ -170,3 +170,13 @@ fn secret_in_place_of_other_input_is_not_repeated() {
         assert!(!stderr.contains(&key[20..30]) && !stderr.contains(&link[30..40]), "{stderr}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the error repeats a part of the link")]
+fn wrapped_link_in_place_of_a_list_is_not_repeated() {
+    let cluster = Cluster::create(1, 1);
+    let link = cluster.run_command("invite create source --link https://call.example.org/").trim().to_owned();
+    cluster.write_file("link.txt", link.as_bytes().chunks(72).collect::<Vec<_>>().join(&b'\n'));
+    let stderr = cluster.run_to_exit("subscriber remove --file link.txt --channel news").1.get_stderr();
+    assert!(!stderr.contains(&link[72..92]), "the error repeats a part of the link: {stderr}");
+}

@@ -211,3 +211,18 @@ fn monitor_reports_a_channel_until_it_has_recovered_from_a_data_loss() {
     let (exit_code, status) = cluster.run_to_exit("status --credential monitor.key");
     assert_eq!((exit_code, status.get_stderr().contains("was not checked for lost removals")), (0, true));
 }
+
+#[test]
+#[should_panic(expected = "removed tickets may play")]
+fn monitor_does_not_report_a_channel_from_after_a_data_loss() {
+    let mut cluster = Cluster::start(1, 1);
+    cluster.run_command("credential create monitor");
+    issue_ticket(&cluster, "add", "ben");
+    lose_database(&mut cluster, None);
+    wait_until(|| cluster.roster[0].fetch_path("/health").0 == 200, String::new);
+    record_local_list(&cluster, "ben");
+    cluster.run_command("channel create later");
+    cluster.run_command("subscriber add ada@example.org --channel later");
+    let (exit_code, status) = cluster.run_to_exit("status --credential monitor.key");
+    assert_eq!(exit_code, 0, "{}", status.get_stderr());
+}

@@ -174,11 +174,13 @@ impl AcmeClient {
             None => pending.insert(self.validate_name().await?),
         };
         let result = self.download_certificate(validated).await;
-        let is_unknown = matches!(
+        // The authority has lost the order or its account, or refuses it for good.
+        let is_refused = matches!(
             result.as_ref().err().and_then(anyhow::Error::downcast_ref),
-            Some(instant_acme::Error::Api(problem)) if problem.status == Some(404)
+            Some(instant_acme::Error::Api(problem)) if matches!(problem.status, Some(400..=404))
+                && !problem.r#type.as_deref().is_some_and(|kind| kind.ends_with(":badNonce"))
         );
-        let has_ended = is_unknown || validated.order.state().status == OrderStatus::Invalid;
+        let has_ended = is_refused || validated.order.state().status == OrderStatus::Invalid;
         let pem = result.inspect_err(|_| drop(pending.take_if(|_| has_ended)))?;
         let validity = self.certificate.set_unstored(pem.as_bytes())?;
         *pending = None;
