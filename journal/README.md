@@ -27,6 +27,7 @@ of its time, and its figures are not updated. The [docs](../README.md#documentat
 | [roster](roster.md) | Max-registers without a leader, as of format version 1 |
 | [roster-history](roster-history.md) | Why a publisher's start does not depend on earlier removals |
 | [roster-data-loss](roster-data-loss.md) | Detecting lost databases |
+| [removal-records](removal-records.md) | Removal records instead of a lease |
 | [membership-service](membership-service.md) | Ordering webhooks on max-registers |
 | [readmission-order](readmission-order.md) | Why readmissions take no serial from a clock |
 | [power-loss](power-loss.md) | The roster under power loss on separate machines |
@@ -387,6 +388,59 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-call-data-collapses-audio](bug-call-data-collapses-audio.md) | Data frames in a call harmed its live audio |
 | [bug-live-input-sealed-late](bug-live-input-sealed-late.md) | A paused call party output stale frames |
 | [bug-live-input-waits-for-video](bug-live-input-waits-for-video.md) | A live publisher dropped audio to wait for its video (partly open) |
+| [bug-audio-gap-freezes-video](bug-audio-gap-freezes-video.md) | A gap in a page's audio froze its video, and an unplugged speaker stopped all sound |
+| [bug-call-video-stops-at-start](bug-call-video-stops-at-start.md) | Lost reports stopped a call's new video |
+| [bug-captions-dropped-or-cut](bug-captions-dropped-or-cut.md) | Captions were dropped, cut or shown twice |
+| [bug-chat-reports-wrong-outcome](bug-chat-reports-wrong-outcome.md) | The chat lost files, and reported outcomes that had not happened |
+| [bug-click-hits-replaced-button](bug-click-hits-replaced-button.md) | A click reached the button that had replaced its target |
+| [bug-discarded-certificates](bug-discarded-certificates.md) | The ACME client discarded certificates that had been issued |
+| [bug-distributor-keeps-lost-removal](bug-distributor-keeps-lost-removal.md) | A distributor enforced a removal that the roster had lost |
+| [bug-distributors-admit-during-restore](bug-distributors-admit-during-restore.md) | Distributors admitted removed subscribers while the publisher restored their removals |
+| [bug-distributors-halve-round-trip](bug-distributors-halve-round-trip.md) | Distributors stopped a distant publisher, and a slow one kept its viewers |
+| [bug-empty-channel-recovery](bug-empty-channel-recovery.md) | A channel without subscribers could not be recovered |
+| [bug-encoder-outlives-call](bug-encoder-outlives-call.md) | An encoder could outlive its call |
+| [bug-equal-incarnation-numbers](bug-equal-incarnation-numbers.md) | Two publishers went live under one incarnation number |
+| [bug-error-repeats-secret](bug-error-repeats-secret.md) | Error messages repeated keys and links |
+| [bug-example-site-requests](bug-example-site-requests.md) | The example site refused chunked events and international addresses |
+| [bug-false-titles-and-question-states](bug-false-titles-and-question-states.md) | Viewers reported false titles and false states of questions |
+| [bug-firefox-opens-received-file](bug-firefox-opens-received-file.md) | Firefox opened a source's file at Save |
+| [bug-follower-reverts-manifest](bug-follower-reverts-manifest.md) | `manifest follow` reverted a newer manifest on the site |
+| [bug-heartbeat-discards-backlog](bug-heartbeat-discards-backlog.md) | Viewers dropped a confirmed backlog as stale |
+| [bug-interrupted-revocation](bug-interrupted-revocation.md) | Lists misreported revoked credentials |
+| [bug-key-source-changes](bug-key-source-changes.md) | Viewers lost keys or sessions when their distributors changed |
+| [bug-lines-lost-or-misdirected](bug-lines-lost-or-misdirected.md) | Typed and piped lines were lost, or went to the next caller |
+| [bug-links-after-data-loss](bug-links-after-data-loss.md) | A data loss revived void links, and its recovery lapsed members |
+| [bug-membership-connections](bug-membership-connections.md) | Connections without a token blocked the membership service |
+| [bug-membership-limits](bug-membership-limits.md) | Lapses failed at the roster's and the service's limits |
+| [bug-native-client-leads](bug-native-client-leads.md) | Smaller faults of the native clients |
+| [bug-oversized-manifest](bug-oversized-manifest.md) | `manifest push` never ended for a manifest over 4 MiB |
+| [bug-page-confirms-wrong-data](bug-page-confirms-wrong-data.md) | A page confirmed data that was changed or discarded |
+| [bug-page-state-outlives-conversation](bug-page-state-outlives-conversation.md) | The call pages kept or lost state at the wrong moments |
+| [bug-pages-credential-and-links](bug-pages-credential-and-links.md) | The desk and the studio leaked a new link, lost a revocation, and hid their credential's end |
+| [bug-player-audio-gap-at-format-change](bug-player-audio-gap-at-format-change.md) | The player lost 0.2 s of sound at a change of the audio format |
+| [bug-player-states-and-layout](bug-player-states-and-layout.md) | The player kept a previous publisher's state, and misnamed some links |
+| [bug-queued-questions-erased](bug-queued-questions-erased.md) | Queued questions were erased, leaked or not counted |
+| [bug-receipt-precedes-write](bug-receipt-precedes-write.md) | Text, data and questions were confirmed before they were written |
+| [bug-redial-on-narrow-link](bug-redial-on-narrow-link.md) | A redial on a narrow link was slow, and reset the audio's bitrate |
+| [bug-removal-undone-by-service](bug-removal-undone-by-service.md) | The membership service undid confirmed removals |
+| [bug-repeated-host-steps](bug-repeated-host-steps.md) | Repeated steps of `blindrelay-hosts` did harm, or nothing |
+| [bug-replayed-unsubscribe](bug-replayed-unsubscribe.md) | A replayed `Unsubscribe` left a relay without its feed |
+| [bug-restored-key-in-place](bug-restored-key-in-place.md) | A backup that overwrote a roster node's key hid the loss of its database |
+| [bug-shared-screen-shows-desk](bug-shared-screen-shows-desk.md) | A shared screen showed the desk's other sources |
+| [bug-site-logs-tickets](bug-site-logs-tickets.md) | The shipped site logged working tickets |
+| [bug-stale-narrow-standby](bug-stale-narrow-standby.md) | A standby that once seemed narrow costs a move its video (open) |
+| [bug-stalled-reader-gets-stale-frames](bug-stalled-reader-gets-stale-frames.md) | A stalled reader of `--output -` got frames older than P4's window |
+| [bug-status-without-evidence](bug-status-without-evidence.md) | `status` took a lack of evidence for a result |
+| [bug-studio-claims-remote-results](bug-studio-claims-remote-results.md) | The studio reported its own actions as what the audience got |
+| [bug-studio-controls-and-leftovers](bug-studio-controls-and-leftovers.md) | The studio's buttons moved, and a guest's or a broadcast's state reached the next |
+| [bug-studio-crash-loses-state](bug-studio-crash-loses-state.md) | A crash of the browser undid Mute and End, and lost received questions |
+| [bug-studio-shares-off-air-content](bug-studio-shares-off-air-content.md) | A shared screen showed the studio's off-air guest, messages and questions |
+| [bug-transient-error-as-fact](bug-transient-error-as-fact.md) | A brief shortage made a node drop IPv6, or stay down |
+| [bug-unannounced-credential-expiry](bug-unannounced-credential-expiry.md) | Nodes did not announce the expiry of their credentials |
+| [bug-unmetered-tunnel-input](bug-unmetered-tunnel-input.md) | Input that no rate limit covered |
+| [bug-unpushed-roster-change](bug-unpushed-roster-change.md) | A roster change that was signed and not pushed blocked removals |
+| [bug-waiting-caller-ends-call](bug-waiting-caller-ends-call.md) | A waiting caller ended an interrupted call |
+| [bug-waiting-studio-takes-over](bug-waiting-studio-takes-over.md) | A waiting studio went on air when the other one reloaded |
 
 ## Ground work for 0.4.0
 

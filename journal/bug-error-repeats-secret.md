@@ -10,3 +10,5 @@ Found by a model that tested the operator's tools.
 so does `quote_excerpt`, which the SDK uses too. A part of a secret without its header, such as a later line of a wrapped ticket, is not recognized.
 
 **Tests.** `secret_in_place_of_other_input_is_not_repeated` and `only_the_secrets_of_a_text_are_redacted`.
+
+**Open.** The later lines of a wrapped link have no marker, and an error that quotes one row repeats them (`wrapped_link_in_place_of_a_list_is_not_repeated`). A model that tested the fix found it.

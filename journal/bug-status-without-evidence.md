@@ -14,3 +14,5 @@ The probes belong to the process and not to `DistributorNode`, so the simulator'
 
 **Tests.** `monitor_reports_a_channel_until_it_has_recovered_from_a_data_loss`, `status_that_reaches_no_node_does_not_call_a_channel_offline` and
 `distributor_without_a_publisher_is_stalled_while_it_reaches_no_roster_or_no_relay`.
+
+**Open.** A model that tested the fix created a channel after a recovered loss. It has no record of a recovery either, so a monitor reports it (`monitor_does_not_report_a_channel_from_after_a_data_loss`).
