@@ -49,3 +49,9 @@ pub fn parse_answer(line: &str) -> Option<bool> {
         _ => None,
     }
 }
+
+#[test]
+fn only_yes_and_no_are_answers() {
+    let lines = ["y", " YES ", "n", "No", "maybe", "yes please", ""];
+    assert_eq!(lines.map(parse_answer), [Some(true), Some(true), Some(false), Some(false), None, None, None]);
+}
