@@ -28,7 +28,8 @@ const ASKER_PERIOD: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub struct Feedback {
     summaries: SummaryTable,
-    next_summary: Instant,
+    /// The source that got the last summary, and when.
+    last_answer: Option<(LinkId, Instant)>,
     question_limit: RateLimit,
     /// The viewers that have asked in the period that ends at `asker_period_end`.
     askers: FxHashSet<LinkId>,
@@ -37,13 +38,23 @@ pub struct Feedback {
 
 impl Broadcast {
     /// Answers the request of `link` if that is the stream's source, and repeats it to the relays that this one supplies.
+    /// While two sources deliver in turn, only one gets the answers, or both would count these viewers.
     pub(super) fn handle_summary_request(&mut self, context: &mut Context<'_>, link: LinkId) {
         let now = context.now.instant;
-        let Some(content) = self.content.as_ref().filter(|_| self.source == Some(link)) else { return };
-        if now < self.feedback.next_summary {
+        let is_current = |(source, time): &(LinkId, Instant)| {
+            now < *time + SUMMARY_INTERVAL * 3 / 2 && self.neighbors.get(source).is_some_and(|it| it.is_source)
+        };
+        let source = self.feedback.last_answer.filter(is_current).map(|(source, _)| source).or(self.source);
+        let Some(content) = self.content.as_ref().filter(|_| source == Some(link)) else { return };
+        if self.feedback.last_answer.is_some_and(|(_, time)| now < time + SUMMARY_INTERVAL / 2) {
             return;
         }
-        self.feedback.next_summary = now + SUMMARY_INTERVAL / 2;
+        if let Some((previous, _)) = self.feedback.last_answer.replace((link, now))
+            && previous != link
+            && self.neighbors.contains_key(&previous)
+        {
+            context.endpoint.send(previous, &Message::Summary(Box::default()));
+        }
         let fanout = &content.fanout;
         let mut own = AudienceSummary::default();
         for (viewer, rendition) in fanout.iterate_layers().filter(|(viewer, _)| self.audience.contains(*viewer)) {
