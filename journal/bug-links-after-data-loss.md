@@ -26,3 +26,7 @@ It also found that the upgrade voids members' links and tickets from before a lo
 
 **Tests.** `membership::recovery`, the model's `recovery_in_any_order_keeps_every_property`, `feed_revokes_the_links_from_before_an_accepted_loss` and
 `membership_credential_reads_a_gap_serial_that_it_cannot_write_back`.
+
+**Open.** On a roster that 0.4.0 has recovered from a data loss, the first request for an active member's link after the upgrade voids that member's working
+imported ticket, as described above. The expected failure `imported_ticket_stays_valid_on_a_roster_that_release_0_4_has_recovered` shows it. It writes the activation
+directly, and does not run 0.4.0.

@@ -7,3 +7,6 @@ The stored key now ends with the tickets for it: a readmission never uses it, an
 revoked. That also covers a removal from another directory. A subscriber who keeps their key across a removal needs `--public-key` again.
 
 The test is `own_key_is_kept_by_a_renewal_and_ends_with_a_removal` in `crates/cli/tests/commands/recovery.rs`.
+
+**Open.** Only the list of the issuing directory has a subscriber's own key. `subscriber import --reissue` in another directory therefore writes a ticket that holds
+a secret key, without a warning. The expected failure `reissue_in_another_directory_keeps_a_subscribers_own_key` shows it.

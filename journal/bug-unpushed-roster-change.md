@@ -14,3 +14,6 @@ Following any single node was rejected: the restored former only node of a grown
 nodes are no majority of the new roster, such as from one node to three, still blocks commands. Its procedure stops the roster before the signature.
 
 **Test.** `signed_roster_change_that_is_not_pushed_blocks_no_command`.
+
+**Open.** After a change from one node to three is signed and not pushed, `subscriber remove` in that directory exits with 3, although the old node still serves.
+The expected failure `unpushed_change_from_one_to_three_nodes_blocks_no_removal` shows it.

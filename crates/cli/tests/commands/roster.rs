@@ -204,6 +204,20 @@ fn signed_roster_change_that_is_not_pushed_blocks_no_command() {
     assert_eq!(cluster.list_states(), ["ada@example.org removed"]);
 }
 
+/// An open bug: journal/bug-unpushed-roster-change.md.
+#[test]
+#[should_panic(expected = "the unpushed change from 1 to 3 nodes has blocked the removal")]
+fn unpushed_change_from_one_to_three_nodes_blocks_no_removal() {
+    let mut cluster = Cluster::start(1, 1);
+    cluster.run_command("subscriber add ada@example.org --channel news --output ada.ticket");
+    cluster.roster.extend([(); 2].map(|()| Node::new("roster", Ipv4Addr::LOCALHOST.into())));
+    cluster.write_hosts();
+    cluster.run_command("manifest sign hosts.txt --change-roster");
+    let (exit_code, process) = cluster.run_to_exit("subscriber remove ada@example.org --channel news --timeout 3s");
+    assert_ne!(exit_code, 3, "the unpushed change from 1 to 3 nodes has blocked the removal");
+    assert_eq!(exit_code, 0, "{}", process.get_stderr());
+}
+
 #[test]
 fn node_exits_when_its_directory_is_replaced() {
     let mut cluster = Cluster::start(1, 1);

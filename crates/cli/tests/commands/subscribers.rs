@@ -1,5 +1,6 @@
 use std::os::unix::fs::PermissionsExt;
 
+use blindrelay_client::store::{Record, TicketFile};
 use blindrelay_net::process::Signal;
 
 use crate::support::{Cluster, wait_until};
@@ -189,4 +190,36 @@ fn link_holds_the_ticket_in_its_fragment_and_plays() {
     let utf16 = format!("\u{feff}Grüße\r\n{link}\r\n> {link}");
     cluster.write_file("ada.txt", utf16.encode_utf16().flat_map(u16::to_le_bytes).collect::<Vec<_>>());
     cluster.spawn_process("watch ada.txt").wait_for_frames();
+}
+
+/// An open bug: journal/bug-shifted-rows-and-exclusions.md.
+#[test]
+#[should_panic(expected = "a member with an active row was removed")]
+fn filtered_removal_keeps_a_member_who_also_has_an_active_row() {
+    let cluster = Cluster::start(1, 1);
+    cluster.run_command("subscriber add ada@example.org --channel news");
+    cluster.write_file("members.csv", "email,status\nada@example.org,cancelled\nada@example.org,active\n");
+    let (_, process) =
+        cluster.run_to_exit("subscriber remove --file members.csv --where status=cancelled --channel news");
+    let stderr = process.get_stderr();
+    assert_eq!(cluster.list_states(), ["ada@example.org active"], "a member with an active row was removed: {stderr}");
+}
+
+/// An open bug: journal/bug-readmitted-public-key.md.
+#[test]
+#[should_panic(expected = "the renewed ticket holds a secret key")]
+fn reissue_in_another_directory_keeps_a_subscribers_own_key() {
+    let cluster = Cluster::start(1, 1);
+    let other = cluster.copy_files();
+    let public_key = cluster.run_command("key create own.key");
+    cluster.run_command(&format!("subscriber add ada@example.org --channel news --public-key {}", public_key.trim()));
+    other.write_file("members.csv", "ada@example.org\n");
+    let mut process =
+        other.spawn_process("subscriber import members.csv --channel news --reissue --output tickets.csv");
+    process.assert_exit(0);
+    let tickets = other.read_file("tickets.csv");
+    other.write_file("ada.ticket", tickets.lines().nth(1).unwrap().split_once(',').unwrap().1);
+    let ticket = TicketFile::load(other.get_path("ada.ticket")).unwrap();
+    let output = process.get_stdout_text() + &process.get_stderr();
+    assert!(ticket.identity.is_none(), "the renewed ticket holds a secret key: {output}");
 }

@@ -6,7 +6,7 @@ use std::net::{Ipv4Addr, TcpStream};
 use serde_json::json;
 
 use super::client::{Instance, PLAYER_URL, TOKEN, get_headers, post_json, start_cluster};
-use crate::support::{Port, Process, TIMEOUT, Workspace, fetch_path, is_tool_missing, wait_until};
+use crate::support::{BINARY, Port, Process, TIMEOUT, Workspace, fetch_path, is_tool_missing, wait_until};
 
 /// It leaves the service 32 connections.
 const DESCRIPTOR_LIMIT: usize = 160;
@@ -131,22 +131,70 @@ fn requests_for_links_leave_room_for_a_lapse() {
     assert_eq!(service.post_json("status", lapse).1["code"], "unconfirmed");
 }
 
+/// Returns the arguments of `env` that shift a program's wall clock by `offset_s`.
+fn format_clock_variables(workspace: &Workspace, offset_s: i64) -> String {
+    // The program `faketime` would leave its child running, so only its library is used.
+    let mut locator = Process::spawn(&mut workspace.create_command("faketime", "-m -f +0 printenv LD_PRELOAD"));
+    locator.assert_exit(0);
+    format!("LD_PRELOAD={} FAKETIME={offset_s:+} FAKETIME_DONT_FAKE_MONOTONIC=1", locator.get_stdout_text().trim())
+}
+
 #[test]
 fn event_time_is_compared_with_the_rosters_clock() {
     if is_tool_missing("faketime") {
         return;
     }
     let cluster = start_cluster(1);
-    // The program `faketime` would leave its child running, so only its library is used.
-    let mut locator = Process::spawn(&mut cluster.create_command("faketime", "-m -f +0 printenv LD_PRELOAD"));
-    locator.assert_exit(0);
     for offset_s in [-900, 900] {
-        let library = locator.get_stdout_text();
-        let variables = format!("LD_PRELOAD={} FAKETIME={offset_s:+} FAKETIME_DONT_FAKE_MONOTONIC=1", library.trim());
+        let variables = format_clock_variables(&cluster, offset_s);
         let (service, time) = (start_wrapped_service(&cluster, "env", &variables), blindrelay_net::get_now().wall.0);
         for (event_time, expected_status) in [(time, 200), (time + 1200, 400)] {
             let lapse = json!({ "email": "ada@example.org", "status": "lapsed", "event_time": event_time });
             assert_eq!(service.post_json("status", lapse).0, expected_status, "offset_s {offset_s}");
         }
     }
+}
+
+/// An open bug: journal/bug-administrator-clock.md.
+#[test]
+#[should_panic(expected = "the command's clock offset has outranked a later renewal")]
+fn renewal_undoes_an_earlier_removal_from_a_fast_clock() {
+    let failure = "the command's clock offset has outranked a later renewal";
+    assert!(!is_tool_missing("faketime"), "not tested without faketime: {failure}");
+    let cluster = start_cluster(1);
+    let service = Instance::start(&cluster, "");
+    service.set_status("ada", "active", 100);
+    let mut command = cluster.create_command("env", &format_clock_variables(&cluster, 600));
+    command.args([BINARY, "subscriber", "remove", "ada@example.org", "--channel", "news"]);
+    Process::spawn(&mut command).assert_exit(0);
+    let event_time = blindrelay_net::get_now().wall.0 + 3;
+    assert_eq!(service.set_status("ada", "active", event_time), "active", "{failure}");
+}
+
+/// An open bug: journal/bug-administrator-clock.md.
+#[test]
+#[should_panic(expected = "one host's clock offset has blocked a renewal")]
+fn renewal_undoes_a_lapse_from_a_roster_host_with_a_fast_clock() {
+    let failure = "one host's clock offset has blocked a renewal";
+    assert!(!is_tool_missing("faketime"), "not tested without faketime: {failure}");
+    let mut cluster = start_cluster(3);
+    let variables = format_clock_variables(&cluster, 300);
+    cluster.roster[0].kill_process();
+    let mut command = cluster.roster[0].workspace.create_command("env", &variables);
+    let fast_node = Process::spawn(command.args([BINARY, "roster", "--json"]));
+    fast_node.wait_for_stderr("serving");
+
+    // With one other node stopped, the majority includes `fast_node`, so `fast_service` receives its time.
+    cluster.roster[2].kill_process();
+    let fast_service = start_wrapped_service(&cluster, "env", &variables);
+    fast_service.set_status("ada", "active", 100);
+    cluster.roster[2].start_process("");
+    fast_service.set_status("ada", "lapsed", 200);
+
+    let service = Instance::start(&cluster, "");
+    let renewal = json!({ "email": "ada@example.org", "status": "active", "event_time": 300 });
+    let responses =
+        [service.post_json("status", renewal), service.post_json("link", json!({ "email": "ada@example.org" }))];
+    assert!(responses.iter().all(|(_, body)| body["code"] != "clock_mismatch"), "{failure}");
+    assert!(responses.iter().all(|(status, _)| *status == 200), "{responses:?}");
 }

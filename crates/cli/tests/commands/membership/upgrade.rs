@@ -4,11 +4,12 @@
 
 use std::collections::BTreeMap;
 
+use blindrelay_client::admin::MemberField::Activation;
 use blindrelay_roster::storage::DiskStorage;
 use serde_json::Value;
 
-use super::client::{Instance, TOKEN, block_on, connect_admin, is_link_admitted_now};
-use crate::recovery::format_states;
+use super::client::{Instance, TOKEN, block_on, connect_admin, is_link_admitted_now, start_cluster};
+use crate::recovery::{format_states, is_ticket_admitted, issue_ticket, lose_database, record_local_list};
 use crate::support::{Cluster, Workspace};
 
 /// What `subscriber list` of 0.4.0 showed.
@@ -70,4 +71,27 @@ fn members_of_release_0_4_keep_their_statuses_and_links() {
         assert_eq!(service.set_status(name, "active", time), "active", "{name}");
         assert_eq!(service.set_status(name, "lapsed", time), "lapsed", "{name}");
     }
+}
+
+/// An open bug: journal/bug-links-after-data-loss.md.
+#[test]
+#[should_panic(expected = "the request for a link has voided the imported ticket")]
+fn imported_ticket_stays_valid_on_a_roster_that_release_0_4_has_recovered() {
+    let mut cluster = start_cluster(1);
+    issue_ticket(&cluster, "add", "ada");
+    lose_database(&mut cluster, None);
+    record_local_list(&cluster, "ada");
+    // The release 0.4.0 recorded a resent activation without revoking a serial.
+    let admin = connect_admin(&cluster, "administrator.key");
+    let channel = admin.get_channel("news");
+    let key = Activation.get_key(admin.list_pseudonyms("ada@example.org").unwrap()[0]);
+    block_on(admin.write_registers(Activation.get_table(channel), vec![(key, Activation.create_entry(100).1)]))
+        .unwrap();
+
+    let (service, mut publisher) = (Instance::start(&cluster, ""), cluster.start_publisher("--video-kbps 0"));
+    assert!(is_ticket_admitted(&cluster, "ada"));
+    service.get_link("ada").unwrap();
+    publisher.terminate();
+    let _publisher = cluster.start_publisher("--video-kbps 0");
+    assert!(is_ticket_admitted(&cluster, "ada"), "the request for a link has voided the imported ticket");
 }
