@@ -30,3 +30,6 @@ Such a removal is stored, but exits with 3 and names the clocks. Test: `removal_
 - An instance of the membership service keeps its fast clock if a single roster node agrees with it, as one on the same host does. After a lapse there, other instances
   answer 503 `clock_mismatch` for the renewed member until the offset has nearly passed. `get_corrected_time` could use the median of the nodes.
   Test: `renewal_undoes_a_lapse_from_a_roster_host_with_a_fast_clock`.
+
+One of these tests failed once under load with `faketime: sem_open: File exists`. The semaphore is named after the process ID, and a killed process can leave it behind.
+All tests with a shifted clock now preload the library, and retry the query for its path.

@@ -128,9 +128,24 @@ fn removal_after_a_rollback_voids_the_ticket_that_another_directory_readmitted()
     }
 }
 
+/// Returns the arguments of `env` that shift a program's wall clock by `offset_s`.
+///
+/// The program `faketime` would leave its child running, so only its library is used. It also fails if a killed process with
+/// the same process ID has left a semaphore, so the query for the library's path is retried.
+pub fn format_clock_variables(workspace: &Workspace, offset_s: i64) -> String {
+    let mut library_path = String::new();
+    let query_library_path = || {
+        let output = workspace.create_command("faketime", "-m -f +0 printenv LD_PRELOAD").output().unwrap();
+        library_path = String::from_utf8(output.stdout).unwrap();
+        output.status.success()
+    };
+    wait_until(query_library_path, || "faketime does not print LD_PRELOAD".to_owned());
+    format!("LD_PRELOAD={} FAKETIME={offset_s:+} FAKETIME_DONT_FAKE_MONOTONIC=1", library_path.trim())
+}
+
 /// Runs a subscriber command for Ada with a wall clock that is off by `offset_s`, and returns its exit code.
 fn run_with_clock_offset(workspace: &Workspace, offset_s: i64, command: &str) -> i32 {
-    let mut faketime = workspace.create_command("faketime", &format!("--exclude-monotonic -f {offset_s:+}"));
+    let mut faketime = workspace.create_command("env", &format_clock_variables(workspace, offset_s));
     faketime.args([BINARY, "subscriber"]).args(command.split(' ')).args(["ada@example.org", "--channel", "news"]);
     Process::spawn(&mut faketime).wait_for_exit()
 }

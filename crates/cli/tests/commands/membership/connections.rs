@@ -6,6 +6,7 @@ use std::net::{Ipv4Addr, TcpStream};
 use serde_json::json;
 
 use super::client::{Instance, PLAYER_URL, TOKEN, get_headers, post_json, start_cluster};
+use crate::rollbacks::format_clock_variables;
 use crate::support::{BINARY, Port, Process, TIMEOUT, Workspace, fetch_path, is_tool_missing, wait_until};
 
 /// It leaves the service 32 connections.
@@ -129,14 +130,6 @@ fn requests_for_links_leave_room_for_a_lapse() {
     wait_until(overload_service, || "the service was never overloaded".to_owned());
     let lapse = json!({ "email": "ada@example.org", "status": "lapsed", "event_time": 100 });
     assert_eq!(service.post_json("status", lapse).1["code"], "unconfirmed");
-}
-
-/// Returns the arguments of `env` that shift a program's wall clock by `offset_s`.
-fn format_clock_variables(workspace: &Workspace, offset_s: i64) -> String {
-    // The program `faketime` would leave its child running, so only its library is used.
-    let mut locator = Process::spawn(&mut workspace.create_command("faketime", "-m -f +0 printenv LD_PRELOAD"));
-    locator.assert_exit(0);
-    format!("LD_PRELOAD={} FAKETIME={offset_s:+} FAKETIME_DONT_FAKE_MONOTONIC=1", locator.get_stdout_text().trim())
 }
 
 #[test]
