@@ -276,7 +276,8 @@ pub struct ProbeRequest {
     pub nonce: u64,
     /// Whether the publisher has a relay and the roster's replies, so that it can serve viewers.
     pub is_ready: bool,
-    /// Whether the publisher sends test data, which other test data may replace.
+    /// Whether the publisher sends test data, which other test data may replace. Before its registration: whether it
+    /// waits for the current publisher's end, as test data does.
     pub is_test_data: bool,
     /// `None` until the publisher begins to register.
     pub heartbeat: Option<Heartbeat>,
@@ -296,7 +297,8 @@ pub struct ProbeReply {
     /// Whether the channel is unused, or the node has heard a ready standby and no ready publisher for 1 s.
     /// To a key distributor: whether the registered publisher has been silent for 400 ms.
     pub is_vacant: bool,
-    /// Whether a registered publisher of other than test data may be running. To test data: even if the node does not hear it.
+    /// Whether a registered publisher of other than test data may be running. To one that is registered or waits for an
+    /// end: even if the node does not hear it.
     /// To a key distributor: whether the registered publisher has not stated its end.
     pub has_media: bool,
     /// Whether the sender is registered, and a higher incarnation has reported the same.

@@ -486,8 +486,8 @@ impl RosterNode {
         }
         let Occupancy { is_vacant, has_media, is_superseded } =
             self.presence.handle_probe(now, channel, request, incarnation);
-        let has_media =
-            has_media || (request.is_test_data && self.replica.get_unended_media_incarnation(channel).is_some());
+        let needs_end = request.is_test_data || request.heartbeat.is_some_and(|heartbeat| heartbeat.is_registered);
+        let has_media = has_media || (needs_end && self.replica.get_unended_media_incarnation(channel).is_some());
         Some(ProbeReply { incarnation, is_vacant, has_media, is_superseded, ..reply })
     }
 

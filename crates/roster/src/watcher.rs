@@ -142,6 +142,11 @@ impl RosterWatcher {
         self.registration.is_immediate()
     }
 
+    /// Returns the number of the highest incarnation that a node has reported of another publisher.
+    pub fn get_highest_foreign_number(&self) -> Option<u64> {
+        self.registration.get_highest_foreign_number()
+    }
+
     /// States whether the publisher sends test data, which never replaces a publisher of media that has not ended.
     pub fn set_test_data(&mut self, is_test_data: bool) {
         self.registration.is_test_data = is_test_data;
@@ -305,7 +310,7 @@ impl RosterWatcher {
             view_age: self.view.view_time().map(|time| now - time),
             input_idle: self.input_time.map(|time| now - time),
         });
-        let is_test_data = self.registration.is_test_data;
+        let is_test_data = self.registration.is_test_data || (!is_registered && self.registration.waits_for_end());
         Request::Probe(ProbeRequest { nonce: self.view.nonce(), is_ready, is_test_data, heartbeat, feed })
     }
 

@@ -15,6 +15,13 @@ impl PublisherNode {
         self.takeover = Takeover::Immediate;
     }
 
+    /// Lets a [successor](Self::new_successor) replace the publisher that has the channel now, and no later one.
+    pub fn replace_current_publisher(&mut self) {
+        if let Takeover::AfterEnd { predecessor_number } = &mut self.takeover {
+            *predecessor_number = self.watcher.get_highest_foreign_number().or(*predecessor_number);
+        }
+    }
+
     /// Does as [`stop`](Self::stop), and also keeps the links for up to 3 s until the roster has recorded the end.
     pub fn stop_with_roster_receipt(&mut self, now: Now) {
         if !self.has_ended() && self.broadcast.is_some() {

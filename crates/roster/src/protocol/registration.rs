@@ -41,7 +41,7 @@ pub enum Takeover {
     AfterSilence,
     /// Like `AfterSilence`, but a publisher of media must also have stated its end.
     AfterEnd {
-        /// The number of the owner's previous incarnation, which is replaced at once while no other one is higher.
+        /// The number of the owner's previous incarnation, or of one that it has agreed to replace, which is replaced at once while no other one is higher.
         predecessor_number: Option<u64>,
     },
 }
@@ -255,9 +255,16 @@ impl Registration {
 
     /// Returns whether the registration waits for a majority to report that the channel has no publisher of media.
     pub fn is_yielding(&self) -> bool {
-        let requires_end =
-            self.is_test_data || (matches!(self.takeover, Some(Takeover::AfterEnd { .. })) && !self.is_immediate());
+        let requires_end = self.is_test_data || (self.waits_for_end() && !self.is_immediate());
         requires_end && !self.has_taken_over() && !self.is_without_media()
+    }
+
+    pub fn waits_for_end(&self) -> bool {
+        matches!(self.takeover, Some(Takeover::AfterEnd { .. }))
+    }
+
+    pub fn get_highest_foreign_number(&self) -> Option<u64> {
+        self.highest_foreign.map(|incarnation| incarnation.number)
     }
 
     /// Returns whether the takeover waits for no other publisher.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use blindrelay_net::{Direction, Impairment, LinkProfile};
 use blindrelay_proto::Incarnation;
-use blindrelay_roster::WatcherEvent;
+use blindrelay_roster::{Takeover, WatcherEvent};
 
 use crate::cluster::{Cluster, get_address};
 use crate::standby::{add_standby, has_view, set_outbound};
@@ -209,4 +209,17 @@ fn standby_behind_a_long_queue_replaces_only_a_silent_publisher() {
     set_outbound(&mut cluster, 0, Impairment::Blocked);
     cluster.run_for(15_000);
     assert!(cluster.publishers[standby].node().incarnation.is_some());
+}
+
+#[test]
+fn successor_waits_for_the_end_of_a_silent_publisher_or_for_its_number() {
+    let mut cluster = start_broadcast();
+    let (number, successor) = (cluster.publishers[0].node().incarnation.unwrap().number, cluster.add_publisher());
+    cluster.publishers[successor].node_mut().takeover = Takeover::AfterEnd { predecessor_number: Some(number - 1) };
+    set_outbound(&mut cluster, 0, Impairment::Blocked);
+    cluster.run_for(10_000);
+    assert_eq!(cluster.publishers[successor].node().incarnation, None);
+    let predecessor_number = cluster.publishers[successor].node().watcher.get_highest_foreign_number();
+    cluster.publishers[successor].node_mut().takeover = Takeover::AfterEnd { predecessor_number };
+    cluster.wait_until(|cluster| cluster.publishers[successor].node().incarnation.is_some());
 }

@@ -96,7 +96,7 @@ impl Publisher {
     /// Replaces the channel's running publisher.
     #[wasm_bindgen(js_name = takeOver)]
     pub fn take_over(&mut self) {
-        self.node.take_over();
+        self.node.replace_current_publisher();
     }
 
     /// Tells the viewers and the roster that the broadcast has ended, and then closes the links.
