@@ -137,7 +137,9 @@ impl RosterNode {
         let peers = NodeLinks::new(trust, identity.clone(), Principal::Node(signing_key), true);
         let assignment = peers.membership().find_assignment(&signing_key)?;
         let limits = Limits { max_entry_count, history: HISTORY_LIMITS };
-        let endpoint = Endpoint::new(EndpointConfig { identity: Some(identity), ..Default::default() }, entropy.fork());
+        let features = Features::WITH_DISTRIBUTOR_RECEIPTS;
+        let endpoint =
+            Endpoint::new(EndpointConfig { identity: Some(identity), features, ..Default::default() }, entropy.fork());
         let mut replica = Replica::new(BootId(entropy.generate_array()), assignment, stored, limits);
         if is_first_start {
             replica.record_first_start();
