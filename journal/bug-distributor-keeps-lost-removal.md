@@ -11,3 +11,7 @@ A model that tested the operator's commands found it.
 **Cost.** A signature for each page with revocations, and the receipts in the distributor's memory. A distributor of 0.4.0 ignores a signed page, so a feature bit of the link enables them, and either side can be upgraded first.
 
 **Test.** `running_distributor_restores_a_removal_that_no_list_has`.
+
+**The feature bit.** At first every endpoint offered it. A link takes the phase of its probes from its handshake's hash, so that changed the timing of every simulated call, and two tests in
+`crates/client/tests/calls/bitrate.rs` changed their result: one missed its bounds (89% of the pictures, against 90%), and an expected failure passed. So those tests depend on the phase.
+Only roster nodes and distributors, which use the bit, now offer it.

@@ -18,3 +18,7 @@ A model that tested this fix found two faults in it, which the next two tests of
   roster outage left the colleague waiting for good. The studio now states its end to the roster at once, reads the confirmation from its probes' replies, and repeats the end until it has both.
 - Seeing its own incarnation as the highest made a studio's takeover immediate for good. So an end that waited for a relay replaced a `publish` that had started meanwhile.
   The registration now checks at each reply that no other publisher's incarnation is higher.
+
+**Two later finds,** by a model that tested the fixes. The rule for slow standbys made nodes report an unended broadcast only to test data, so a waiting studio took over after 1 s again.
+It now asks for that report as test data does. And "Replace it" held for good, so it could replace a later broadcast. It now holds only for the incarnation that had the channel
+(`successor_waits_for_the_end_of_a_silent_publisher_or_for_its_number`).

@@ -15,7 +15,7 @@ use blindrelay_proto::{
 use blindrelay_roster::{RosterObserver, WatcherEvent};
 use blindrelay_session::message::{Admission, Message};
 use blindrelay_session::{LinkRole, SelectorRole};
-use blindrelay_transport::{Endpoint, EndpointConfig};
+use blindrelay_transport::{Endpoint, EndpointConfig, Features};
 
 use super::config::{ChannelFault, ChannelStatus, DistributorConfig};
 use crate::publisher::{Broadcast, Ingest};
@@ -66,7 +66,9 @@ impl Channel {
             profile: LinkRole::Backbone,
         };
         let mut connection = RelayConnection::new(membership, trust.clone(), SelectorRole::Publisher, entropy.fork());
-        connection.endpoint = Endpoint::new(EndpointConfig { steering, ..EndpointConfig::default() }, entropy.fork());
+        let endpoint_config =
+            EndpointConfig { steering, features: Features::WITH_DISTRIBUTOR_RECEIPTS, ..Default::default() };
+        connection.endpoint = Endpoint::new(endpoint_config, entropy.fork());
         connection.select_ranked_relays();
         let observer = RosterObserver::new(trust.clone(), signer, id, claim_key.clone(), &mut entropy);
         let mut channel = Self {
