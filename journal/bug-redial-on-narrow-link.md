@@ -21,3 +21,6 @@ the link often takes its standing queue for its base round trip and the overflow
 A link therefore also counts as full with 150 ms of queue, which left up to 15 s, or with two unacknowledged hellos. With both, 192 real redials took at most 5.8 s. No simulated test needs these two signs.
 
 **Cost.** On a full link, a reporter whose uplink alone has failed no longer hears the source after 1.2 s. Test: `audio_of_the_lost_call_does_not_delay_a_redial`.
+
+Hellos also pile up while a wide link is cut off, and the pause then delayed the source's media after such an outage. `random_fault_schedules_keep_every_promise_and_recover` showed it with seed 6,
+where the later timing made a viewer miss P5. Piled-up hellos now count only at a round trip of 300 ms or more.

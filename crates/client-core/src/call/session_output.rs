@@ -86,12 +86,13 @@ impl CallNode {
         let is_peer_silent = !self.is_peer_heard(now);
         let Role::Caller(caller) = &mut self.role else { return false };
         // A link behind a token bucket can have a full queue without having measured its rate, and can even take that
-        // queue for its base round trip. Its hellos then pile up.
+        // queue for its base round trip. Its hellos then pile up, as they also do in an outage of a wide link.
         let has_queue = |path: &Path| {
             let status = self.connection.endpoint.get_status(path.link);
             status.is_some_and(|status| {
                 status.rtt >= status.base_rtt + MIN_FULL_QUEUE_DELAY
-                    || status.unacknowledged_control_length >= 2 * MIN_HELLO_LENGTH
+                    || (status.rtt >= 2 * MIN_FULL_QUEUE_DELAY
+                        && status.unacknowledged_control_length >= 2 * MIN_HELLO_LENGTH)
             })
         };
         let is_link_full =
