@@ -441,6 +441,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-unpushed-roster-change](bug-unpushed-roster-change.md) | A roster change that was signed and not pushed blocked removals |
 | [bug-waiting-caller-ends-call](bug-waiting-caller-ends-call.md) | A waiting caller ended an interrupted call |
 | [bug-waiting-studio-takes-over](bug-waiting-studio-takes-over.md) | A waiting studio went on air when the other one reloaded |
+| [bug-audience-counted-twice](bug-audience-counted-twice.md) | A relay with two sources was counted twice |
 
 ## Ground work for 0.4.0
 

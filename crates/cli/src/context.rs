@@ -475,6 +475,8 @@ impl StopSignals {
 pub fn block_on<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let result = runtime.block_on(future);
+    // The runtime polls `future` before its tasks, so one of those may still have a notice to print.
+    runtime.block_on(tokio::task::yield_now());
     // A blocked read of standard input must not delay the exit.
     runtime.shutdown_background();
     result
