@@ -142,10 +142,13 @@ impl LinkMonitor {
         self.losses.iter().filter_map(LossDetector::estimate_loss).reduce(f64::max)
     }
 
-    /// Returns whether `ping_delay` is a change. Earlier silence was measured against another timeout.
+    /// Returns whether `ping_delay` is a change. Earlier silence was measured against another timeout. A silent link
+    /// keeps its delay, because only the answer to a ping can end its failure.
     pub fn set_ping_delay(&mut self, now: Instant, ping_delay: Duration) -> bool {
-        let has_changed = self.ping_delay.0 != ping_delay;
-        self.ping_delay = (ping_delay, if has_changed && !self.is_silent() { now } else { self.ping_delay.1 });
+        let has_changed = self.ping_delay.0 != ping_delay && !self.is_silent();
+        if has_changed {
+            self.ping_delay = (ping_delay, now);
+        }
         has_changed
     }
 
@@ -223,7 +226,9 @@ impl LinkMonitor {
     pub fn find_failure(&self, now: Instant, status: &LinkStatus) -> Option<FailoverReason> {
         // On a narrow link, a second copy would only delay the repair. That gets half of P5's bound.
         let repair_duration = if self.is_repairing(status) { MAX_RESUME_DURATION / 2 } else { Duration::ZERO };
-        if now >= self.get_silence_time(status) {
+        // The timeout may grow after its expiry, as when another link finds an overload. Only a packet ends a silence.
+        let is_still_silent = self.is_silent() && status.last_received <= self.status.last_received;
+        if is_still_silent || now >= self.get_silence_time(status) {
             Some(FailoverReason::Silence)
         } else if self.get_max_lag(status).is_some_and(|max_lag| now >= self.stall_start + max_lag.max(repair_duration))
         {
@@ -236,7 +241,6 @@ impl LinkMonitor {
     /// Brings `failure` and `degradation` up to date with `status`. A failure lasts until the link is level with
     /// `newest_progress`, which is that of all links.
     pub fn update(&mut self, now: Instant, status: LinkStatus, newest_progress: Instant) {
-        self.status = status;
         let [inbound, outbound] = [status.received, status.delivered];
         self.losses[0].record_counts(inbound.expected, inbound.arrived);
         self.losses[1].record_counts(outbound.expected, outbound.arrived);
@@ -247,6 +251,7 @@ impl LinkMonitor {
         let is_behind = self.failure.is_some() && !self.is_level(newest_progress);
         let failure = self.find_failure(now, &status).or(is_behind.then_some(FailoverReason::Stall));
         self.failure = failure.map(|reason| continue_period(self.failure, reason));
+        self.status = status;
 
         let last_progress = if self.stall_timeout.is_some() { self.last_progress } else { now };
         self.defect.take_if(|defect| last_progress >= defect.latest + VIEWER_STALL_TIMEOUT);

@@ -556,15 +556,12 @@ impl RelaySelector {
                 _ if are_standbys_idle && link.monitor.estimate_loss().is_some() => IDLE_PING_DELAY,
                 _ => SLOW_PING_DELAY,
             };
-            // A publisher's pin leaves a silent link at once. A longer delay would end the suspicion, and return the pin.
-            let keeps_delay = self.role == SelectorRole::Publisher
-                && link.monitor.is_proven()
-                && link.monitor.find_failure(now, &status) == Some(FailoverReason::Silence);
-            if !keeps_delay && link.monitor.set_ping_delay(now, ping_delay) {
+            let previous_suspicion = link.monitor.get_suspicion();
+            // The owner may have moved its pin because of a silence, which the previous delay must therefore judge.
+            link.monitor.update(now, status, newest_progress);
+            if link.monitor.set_ping_delay(now, ping_delay) {
                 endpoint.set_ping_delay(link.id, ping_delay);
             }
-            let previous_suspicion = link.monitor.get_suspicion();
-            link.monitor.update(now, status, newest_progress);
             if link.monitor.get_suspicion() != previous_suspicion {
                 let reason = link.monitor.get_suspicion().map(|(reason, _)| reason);
                 tracing::debug!(link = ?link.id, ?reason, "the suspicion about the link changed");

@@ -45,6 +45,24 @@ fn dead_relay_is_replaced_within_500_ms() {
 }
 
 #[test]
+fn dead_relay_stays_silent_when_another_link_finds_an_overload() {
+    check_viewers(|network, index| {
+        let link = network.get_healthy_links()[0];
+        network.relays[index].is_running = false;
+        while network.activation_count == 0 {
+            network.run_for_ms(10);
+        }
+        network.client.node_mut().record_egress_overload(network.now.instant);
+        for _ in 0..50 {
+            network.run_for_ms(10);
+            assert!(network.selector.is_silent(link));
+        }
+        assert_failover(network, index, 1000, FailoverReason::Silence);
+        assert_eq!(network.activation_count, 1);
+    });
+}
+
+#[test]
 fn relay_that_hears_nothing_is_replaced_although_it_sends() {
     check_viewers(|network, index| {
         network.relays[index].is_hearing = false;

@@ -54,8 +54,9 @@ enum State {
 struct Slot {
     id: LinkId,
     state: State,
-    /// Whether the slot is in the `ready` or the `held` queue.
+    /// Whether the slot is in the `ready` queue, and whether it is in the `held` queue.
     is_ready: bool,
+    is_held: bool,
 }
 
 /// The links of one UDP socket. Its owner forwards the [`Node`] calls and drains [`poll_event`](Self::poll_event).
@@ -398,7 +399,7 @@ impl Endpoint {
     fn insert_link(&mut self, state: State) -> LinkId {
         let id = self.get_vacant_link_id();
         self.next_serial += 1;
-        self.slots.insert(Slot { id, state, is_ready: false });
+        self.slots.insert(Slot { id, state, is_ready: false, is_held: false });
         self.mark_ready(id);
         id
     }
@@ -435,7 +436,6 @@ impl Endpoint {
 
     fn advance_link(&mut self, now: Instant, id: LinkId, outbox: &mut Outbox) {
         let Some(slot) = self.slots.get_mut(id.index()).filter(|slot| slot.id == id) else { return };
-        slot.is_ready = false;
         let is_overloaded = self.budget.is_overloaded(now);
         let deadline = match &mut slot.state {
             State::Connecting(initiator) => {
@@ -487,6 +487,25 @@ impl Endpoint {
         }
     }
 
+    /// Returns whether `id`, which has left the `ready` queue, must wait for the configured egress. It then sends only its
+    /// feedback, without which its viewer would take the queue for a dead relay.
+    fn hold_link(&mut self, now: Instant, id: LinkId, outbox: &mut Outbox) -> bool {
+        let Some(slot) = self.slots.get_mut(id.index()).filter(|slot| slot.id == id) else { return false };
+        slot.is_ready = false;
+        let is_limited = !self.held.is_empty() || self.budget.get_release_time() > now;
+        let State::Established(link) = &mut slot.state else { return false };
+        if !is_limited || !link.config.is_batched {
+            return false;
+        }
+        let sent_length = link.send_due_feedback(now, outbox);
+        self.sent_lengths[link.config.traffic_class] += sent_length;
+        self.budget.record_send(now, sent_length as usize);
+        if !std::mem::replace(&mut slot.is_held, true) {
+            self.held.push_back(id);
+        }
+        true
+    }
+
     /// Moves links whose timer is due to the `ready` queue.
     fn expire_timers(&mut self, now: Instant) {
         while let Some(index) = self.timers.pop_due(now) {
@@ -524,17 +543,17 @@ impl Node for Endpoint {
         self.update_budget(now.instant);
         for _ in 0..self.ready.len() {
             let Some(id) = self.ready.pop_front_if(|_| !outbox.is_full()) else { break };
-            let is_limited = !self.held.is_empty() || self.budget.get_release_time() > now.instant;
-            if is_limited && find_link_mut(&mut self.slots, id).is_some_and(|link| link.config.is_batched) {
-                self.held.push_back(id);
-            } else {
+            if !self.hold_link(now.instant, id, outbox) {
                 self.advance_link(now.instant, id, outbox);
             }
         }
         while let Some(id) =
             self.held.pop_front_if(|_| !outbox.is_full() && self.budget.get_release_time() <= now.instant)
         {
-            self.advance_link(now.instant, id, outbox);
+            if let Some(slot) = self.slots.get_mut(id.index()).filter(|slot| slot.id == id) {
+                slot.is_held = false;
+                self.advance_link(now.instant, id, outbox);
+            }
         }
     }
 

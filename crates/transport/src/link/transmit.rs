@@ -195,6 +195,20 @@ impl Link {
         !has_ended
     }
 
+    /// Sends the feedback that is due and nothing else, at most once in `PING_INTERVAL`. Returns the bytes sent.
+    pub fn send_due_feedback(&mut self, now: Instant, outbox: &mut Outbox) -> u64 {
+        let due_time = self.get_feedback_time().max(self.last_feedback + PING_INTERVAL);
+        if now < due_time || self.has_timed_out(now) || self.sealer.is_exhausted() {
+            return 0;
+        }
+        let (previous_length, queued_packets) = (self.sent_length, std::mem::take(&mut self.queued_packets));
+        let mut buffer = [0; Feedback::MAX_LENGTH];
+        let feedback = codec::encode_into(&self.take_feedback(now), &mut buffer).expect("feedback fits MAX_LENGTH");
+        self.write_packets(now, &Burst::default(), feedback, &[], outbox);
+        self.queued_packets = queued_packets;
+        self.sent_length - previous_length
+    }
+
     /// Returns when `advance` has work.
     pub fn poll_timeout(&self) -> Instant {
         if !self.queued_packets.is_empty() {

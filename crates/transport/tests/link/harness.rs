@@ -36,6 +36,11 @@ pub struct Pair {
 impl Pair {
     /// Returns a pair with an established link, which the server has authorized.
     pub fn connect(profile: LinkProfile, seed: u64) -> Self {
+        Self::connect_with_egress_limit(profile, seed, None)
+    }
+
+    /// Like [`connect`](Self::connect), with a server that sends at most `max_egress_rate` bytes per second.
+    pub fn connect_with_egress_limit(profile: LinkProfile, seed: u64, max_egress_rate: Option<f64>) -> Self {
         let mut entropy = Entropy::from_seed(seed);
         let identity = Identity::generate(&mut entropy);
         let contact = Contact { address: SERVER_ADDRESS, key: identity.public().exchange };
@@ -44,7 +49,10 @@ impl Pair {
         let client_link = client.connect(now.instant, contact, 0);
         let mut pair = Self {
             now,
-            server: Endpoint::new(EndpointConfig { identity: Some(identity), ..EndpointConfig::default() }, entropy),
+            server: Endpoint::new(
+                EndpointConfig { identity: Some(identity), max_egress_rate, ..EndpointConfig::default() },
+                entropy,
+            ),
             client: Impaired::new(client, seed),
             contact,
             client_address: create_address(2),

@@ -4,15 +4,17 @@ use std::time::Duration;
 
 use blindrelay_net::impairment::LinkProfile;
 use blindrelay_proto::bundle::{FrameHeader, SealedFrame};
+use blindrelay_proto::timeouts::{PING_TIMEOUT, SLOW_PING_DELAY};
 use blindrelay_proto::{Bundle, StreamId, Track};
 use blindrelay_session::message::Start;
 use blindrelay_session::{Fanout, LinkRole};
+use blindrelay_transport::Flow;
 
 use crate::harness::{Pair, create_profile};
 
 const MAX_BACKLOG: Duration = Duration::from_millis(500);
 const BUNDLE_INTERVAL_MS: u64 = 40;
-const FRAME: [u8; 4000] = [0; 4000];
+static FRAME: [u8; 4000] = [0; 4000];
 
 /// The server sends and the client receives.
 struct Transfer {
@@ -131,4 +133,21 @@ fn backlog_counts_until_the_peer_has_been_silent_for_two_seconds() {
         let Transfer { pair, fanout, .. } = &transfer;
         assert_eq!(fanout.get_backlog(pair.now.instant, pair.server_link, 0, &pair.server).is_some(), expects_backlog);
     }
+}
+
+#[test]
+fn link_that_waits_for_the_egress_limit_answers_pings() {
+    let mut pair = Pair::connect_with_egress_limit(create_profile(0.0, 20.0), 1, Some(10_000.0));
+    pair.run_for(1000);
+    pair.server.set_link_config(pair.server_link, LinkRole::Viewer.get_config());
+    // These take the limit for 2 s.
+    (0..40).for_each(|_| pair.server.send_datagram(pair.server_link, &FRAME[..500]));
+    assert_eq!(pair.run_for(100).len(), 40);
+    pair.server.send_message(pair.server_link, Flow::Control, FRAME[..100].into());
+    for _ in 0..1500 {
+        assert_eq!(pair.run_for(1), []);
+        let last_received = pair.client.node().get_status(pair.client_link).unwrap().last_received;
+        assert!(pair.now.instant < last_received + SLOW_PING_DELAY + PING_TIMEOUT);
+    }
+    assert_eq!(pair.run_for(1000).len(), 1);
 }
