@@ -7,8 +7,10 @@ Found by a model that tested the operator's tools.
 **Cause.** Messages quote their input, and only the commands that expect a ticket checked it for secrets.
 
 **Fix.** `redact_secrets` removes the body of every record but a public key, and the fragment of a link. Every error and warning of the command passes through it, and
-so does `quote_excerpt`, which the SDK uses too. A part of a secret without its header, such as a later line of a wrapped ticket, is not recognized.
+so does `quote_excerpt`, which the SDK uses too.
 
 **Tests.** `secret_in_place_of_other_input_is_not_repeated` and `only_the_secrets_of_a_text_are_redacted`.
 
-**Open.** The later lines of a wrapped link have no marker, and an error that quotes one row repeats them (`wrapped_link_in_place_of_a_list_is_not_repeated`). A model that tested the fix found it.
+**Wrapped secrets.** A model that tested the fix found that an error about one row repeated a later line of a wrapped link, which has no marker. A wrapped argument did so too.
+Redaction now continues across line breaks, and a file that holds a secret has no row without an address quoted. Recognizing random text lost: a last line can be short, and a heading long.
+A later line that is given without the first is still repeated. Test: `wrapped_link_in_place_of_a_list_is_not_repeated`.

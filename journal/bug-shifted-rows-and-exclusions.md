@@ -36,5 +36,6 @@ contains "status": `status_with_several_words_marks_a_former_member`.
 | `b@x.org_x000D_` and `b@x.org?subject=news` were other subscribers | A domain could hold any punctuation | `address_with_a_suffix_is_not_another_subscriber` |
 | The output lacked the column `Ticket #` | Its heading was compared with `ticket` without punctuation | `only_the_ticket_column_of_an_earlier_output_is_omitted` |
 
-**Open.** `--where` selects rows, not members. So `subscriber remove --file --where status=cancelled` removes a member who has both a cancelled and an active row,
-as after a second subscription. The expected failure `filtered_removal_keeps_a_member_who_also_has_an_active_row` shows it.
+**Rows are not members.** `subscriber remove --file --where status=cancelled` removed a member who had both a cancelled and an active row, as after a second subscription.
+It now removes only those whose rows all match, and names the others. An ambiguous row that `--skip-invalid` skips does not match. Failing the whole command lost, since
+it would leave every other former member watching. `import` and `sync` rightly need only one matching row. Test: `filtered_removal_keeps_a_member_who_also_has_an_active_row`.

@@ -28,6 +28,8 @@ pub enum Table {
     Renewals(SubscriberId),
     /// What the membership service has been told about each member.
     MemberEvents,
+    /// For each subscriber, the highest next serial under which a ticket was issued for that subscriber's own key.
+    OwnKeys,
 }
 
 /// Returns the ID of the holder of `key` in [`Table::Issuers`].
@@ -47,6 +49,7 @@ impl Table {
             Self::Issuers => hash_channel("blindrelay issuers"),
             Self::Renewals(issuer) => hash_parts("blindrelay renewals", &[&channel.0, &issuer.0]),
             Self::MemberEvents => hash_channel("blindrelay member events"),
+            Self::OwnKeys => hash_channel("blindrelay own keys"),
         }))
     }
 }

@@ -1,6 +1,6 @@
 use std::os::unix::fs::PermissionsExt;
 
-use crate::support::{Cluster, Workspace};
+use crate::support::{BINARY, Cluster, Workspace};
 
 #[test]
 fn bad_input_gets_one_line_and_changes_nothing() {
@@ -172,11 +172,23 @@ fn secret_in_place_of_other_input_is_not_repeated() {
 }
 
 #[test]
-#[should_panic(expected = "the error repeats a part of the link")]
 fn wrapped_link_in_place_of_a_list_is_not_repeated() {
     let cluster = Cluster::create(1, 1);
     let link = cluster.run_command("invite create source --link https://call.example.org/").trim().to_owned();
-    cluster.write_file("link.txt", link.as_bytes().chunks(72).collect::<Vec<_>>().join(&b'\n'));
-    let stderr = cluster.run_to_exit("subscriber remove --file link.txt --channel news").1.get_stderr();
-    assert!(!stderr.contains(&link[72..92]), "the error repeats a part of the link: {stderr}");
+    let secret = link.split_once('#').unwrap().1;
+    let assert_not_repeated = |stderr: String| {
+        let is_repeated = (8..secret.len()).any(|end| stderr.contains(&secret[end - 8..=end]));
+        assert!(stderr.contains("error") && !is_repeated, "the error repeats a part of the link: {stderr}");
+    };
+    for width in [72, link.find('#').unwrap() + 1] {
+        let lines = String::from_utf8(link.as_bytes().chunks(width).collect::<Vec<_>>().join(&b'\n')).unwrap();
+        for (prefix, filter) in [("", ""), ("email,ticket\nada@example.org,", ""), ("plan,email\n", "--where plan=a")] {
+            cluster.write_file("link.txt", format!("{prefix}{lines}"));
+            let arguments = format!("subscriber remove --file link.txt --channel news {filter}");
+            assert_not_repeated(cluster.run_to_exit(&arguments).1.get_stderr());
+        }
+    }
+    let mut command = cluster.create_command(BINARY, "subscriber remove --channel news");
+    let output = command.arg(format!("{}\n{}", &link[..72], &link[72..])).output().unwrap();
+    assert_not_repeated(String::from_utf8(output.stderr).unwrap());
 }

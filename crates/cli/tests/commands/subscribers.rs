@@ -3,6 +3,7 @@ use std::os::unix::fs::PermissionsExt;
 use blindrelay_client::store::{Record, TicketFile};
 use blindrelay_net::process::Signal;
 
+use crate::recovery::lose_database;
 use crate::support::{Cluster, wait_until};
 
 #[test]
@@ -192,34 +193,61 @@ fn link_holds_the_ticket_in_its_fragment_and_plays() {
     cluster.spawn_process("watch ada.txt").wait_for_frames();
 }
 
-/// An open bug: journal/bug-shifted-rows-and-exclusions.md.
 #[test]
-#[should_panic(expected = "a member with an active row was removed")]
 fn filtered_removal_keeps_a_member_who_also_has_an_active_row() {
     let cluster = Cluster::start(1, 1);
-    cluster.run_command("subscriber add ada@example.org --channel news");
-    cluster.write_file("members.csv", "email,status\nada@example.org,cancelled\nada@example.org,active\n");
-    let (_, process) =
-        cluster.run_to_exit("subscriber remove --file members.csv --where status=cancelled --channel news");
-    let stderr = process.get_stderr();
-    assert_eq!(cluster.list_states(), ["ada@example.org active"], "a member with an active row was removed: {stderr}");
+    for name in ["ada", "ben", "cy", "dan"] {
+        cluster.run_command(&format!("subscriber add {name}@example.org --channel news"));
+    }
+    let rows = [
+        "email,status,referrer",
+        "ada@example.org,cancelled,",
+        "Ada@Example.org,active,ben@example.org",
+        "ben@example.org,cancelled,",
+        "cy@example.org,active,",
+        "cy@example.org,cancelled,",
+        "dan@example.org,cancelled,",
+        "Dan,dan@example.org,active,,gold",
+    ];
+    cluster.write_file("members.csv", rows.join("\n"));
+    let result =
+        cluster.run_json("subscriber remove --file members.csv --where status=cancelled --skip-invalid --channel news");
+    let expected_states =
+        ["ada@example.org active", "ben@example.org removed", "cy@example.org active", "dan@example.org active"];
+    assert_eq!(cluster.list_states(), expected_states, "a member with an active row was removed");
+    assert_eq!(result["kept"], serde_json::json!(["ada@example.org", "cy@example.org", "dan@example.org"]));
 }
 
-/// An open bug: journal/bug-readmitted-public-key.md.
 #[test]
-#[should_panic(expected = "the renewed ticket holds a secret key")]
-fn reissue_in_another_directory_keeps_a_subscribers_own_key() {
-    let cluster = Cluster::start(1, 1);
+fn reissue_in_another_directory_gives_no_secret_to_a_subscriber_with_an_own_key() {
+    const IMPORT: &str = "subscriber import members.csv --channel news --reissue --output";
+    let mut cluster = Cluster::start(1, 1);
     let other = cluster.copy_files();
-    let public_key = cluster.run_command("key create own.key");
-    cluster.run_command(&format!("subscriber add ada@example.org --channel news --public-key {}", public_key.trim()));
-    other.write_file("members.csv", "ada@example.org\n");
-    let mut process =
-        other.spawn_process("subscriber import members.csv --channel news --reissue --output tickets.csv");
-    process.assert_exit(0);
-    let tickets = other.read_file("tickets.csv");
-    other.write_file("ada.ticket", tickets.lines().nth(1).unwrap().split_once(',').unwrap().1);
-    let ticket = TicketFile::load(other.get_path("ada.ticket")).unwrap();
-    let output = process.get_stdout_text() + &process.get_stderr();
-    assert!(ticket.identity.is_none(), "the renewed ticket holds a secret key: {output}");
+    let public_key = cluster.run_command("key create own.key").trim().to_owned();
+    cluster.run_command(&format!("subscriber add ada@example.org --channel news --public-key {public_key}"));
+    cluster.run_command("subscriber add ben@example.org --channel news");
+    other.write_file("members.csv", "ada@example.org\nben@example.org\n");
+    let assert_skipped = |path: &str| {
+        assert_eq!(other.run_json(&format!("{IMPORT} {path}"))["missing_key"], serde_json::json!(["ada@example.org"]));
+        let tickets = other.read_file(path);
+        assert!(tickets.contains("ben@") && !tickets.contains("ada@"), "the renewed ticket holds a secret key");
+    };
+    assert_skipped("first.csv");
+    other.assert_failure("subscriber add ada@example.org --channel news --reissue", 2, "--public-key");
+
+    // The issuing directory restores the record, as it does for a ticket of the release 0.4.0.
+    lose_database(&mut cluster, None);
+    cluster.write_file("members.csv", "ada@example.org\nben@example.org\n");
+    cluster.run_command("subscriber sync members.csv --channel news --record-local-list --output new.csv");
+    assert_skipped("second.csv");
+
+    other.write_file("members.csv", format!("email,public key\nada@example.org,{public_key}\n"));
+    other.run_command(&format!("{IMPORT} third.csv"));
+    other.write_file("ada.ticket", other.read_file("third.csv").lines().nth(1).unwrap().split(',').nth(1).unwrap());
+    assert!(TicketFile::load(other.get_path("ada.ticket")).unwrap().identity.is_none());
+
+    // A removal ends the key.
+    other.run_command("subscriber remove ada@example.org --channel news");
+    other.run_command("subscriber readmit ada@example.org --channel news");
+    other.run_command("subscriber add ada@example.org --channel news --reissue");
 }

@@ -107,6 +107,29 @@ impl RosterClient {
         Ok(values.into_iter().map(|value| value.revoked_serial).collect())
     }
 
+    /// Records that `subscribers`, each with its next serial, have tickets for their own keys.
+    pub async fn record_own_keys(
+        &self,
+        timeout: Duration,
+        channel: StreamId,
+        subscribers: Vec<(SubscriberId, Serial)>,
+    ) -> Result<(), AdminError> {
+        let entries = subscribers.into_iter().map(|(id, serial)| (id, create_value(serial.0))).collect();
+        self.merge_registers(timeout, Table::OwnKeys.get_id(channel), entries).await
+    }
+
+    /// Returns whether [`record_own_keys`](Self::record_own_keys) has reached the next serial of each of `subscribers`.
+    pub async fn check_own_keys(
+        &self,
+        timeout: Duration,
+        channel: StreamId,
+        subscribers: Vec<(SubscriberId, Serial)>,
+    ) -> Result<Vec<bool>, AdminError> {
+        let ids = subscribers.iter().map(|(id, _)| *id).collect();
+        let values = self.read_registers(timeout, Table::OwnKeys.get_id(channel), ids).await?;
+        Ok(subscribers.into_iter().zip(values).map(|((_, serial), value)| value.revoked_serial >= serial).collect())
+    }
+
     /// Records `links`, each a canonical ID and one of its aliases.
     pub async fn record_aliases(
         &self,

@@ -196,7 +196,9 @@ impl Admin {
             self.roster.issue_serials(self.timeout, &aliased_channel, &ids).await?
         };
         let (mut issued, mut recorded_ids, mut readmitted_ids) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
-        for (id, issuance) in ids.iter().zip(&issuances) {
+        let mut own_keys = Vec::new();
+        for ((id, issuance), subscriber) in ids.iter().zip(&issuances).zip(subscribers) {
+            own_keys.extend(subscriber.public_key.and(issuance.serial).map(|serial| (id.canonical, serial)));
             issued.extend(issuance.serial.map(|serial| (id.canonical, serial)));
             recorded_ids.extend((issuance.previous_state != SubscriberState::Absent).then_some(id.canonical));
             readmitted_ids.extend(issuance.previous_state.requires_readmission().then_some(id.canonical));
@@ -205,6 +207,7 @@ impl Admin {
             self.lift_suspensions(channel, &issued).await?;
         }
         let min_serial = self.roster.reserve_min_serial(self.timeout, channel, &issued, &readmitted_ids).await?;
+        self.roster.record_own_keys(self.timeout, channel, own_keys).await?;
         // First tickets are recorded too, because a concurrent issue may also have read `Absent`.
         self.roster.record_renewals(self.timeout, channel, self.get_signing_key(), &issued, expiry, false).await?;
         let requests = subscribers.iter().zip(ids).zip(issuances).map(|((subscriber, id), issuance)| {

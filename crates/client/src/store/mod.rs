@@ -44,7 +44,7 @@ pub use invite_revocations::{InviteRevocations, InviteStatus};
 pub use keys::{CredentialFile, OrganizationKey, PrivateKey};
 pub use lists::{CredentialEntry, CredentialList, InviteList, ListedTicket, SubscriberEntry, SubscriberList};
 pub use manifest::{ManifestFile, save_applied_trust, save_trust};
-pub use redaction::redact_secrets;
+pub use redaction::{contains_secret, redact_secrets};
 pub use staging::{DirectoryLock, StagedFile, resolve_link};
 
 use self::envelope::encode_record;

@@ -14,7 +14,7 @@ use super::TicketFormat;
 use super::messages::wrap_sink_error;
 use crate::context::{Context, check_absent};
 use crate::failure::failure;
-use crate::input::spreadsheet::{Member, ReadOptions, RowFilter, Spreadsheet, parse_spreadsheet};
+use crate::input::spreadsheet::{ReadOptions, RowFilter, Spreadsheet, parse_spreadsheet};
 use crate::output::{escape_cell, format_count};
 
 /// The options that select the column and rows of an export.
@@ -40,7 +40,8 @@ impl RowOptions {
         ignores_status: bool,
         allows_empty: bool,
     ) -> Result<Spreadsheet> {
-        let spreadsheet = self.load_spreadsheet(context, path, !ignores_status)?;
+        let spreadsheet =
+            self.load_spreadsheet(context, path, ReadOptions { checks_status: !ignores_status, ..Default::default() })?;
         if !allows_empty {
             require_members(path, &spreadsheet)?;
         }
@@ -49,8 +50,9 @@ impl RowOptions {
     }
 
     /// Reads a file of subscribers to remove. A negated filter that leaves all of them selected is an error.
-    pub fn load_removals(&self, context: &Context, path: &Path) -> Result<Vec<Member>> {
-        let spreadsheet = self.load_spreadsheet(context, path, false)?;
+    pub fn load_removals(&self, context: &Context, path: &Path) -> Result<Spreadsheet> {
+        let spreadsheet =
+            self.load_spreadsheet(context, path, ReadOptions { requires_all_rows: true, ..Default::default() })?;
         if let (0, Some(exclusion)) = (spreadsheet.filtered_count, spreadsheet.unused_exclusions.first()) {
             return Err(failure!(
                 InvalidInput,
@@ -58,20 +60,21 @@ impl RowOptions {
             ));
         }
         warn_unused_exclusions(context, path, &spreadsheet);
-        Ok(spreadsheet.members)
+        Ok(spreadsheet)
     }
 
-    /// Reads the file at `path`. With `checks_status`, a selected row that marks a former member is an error.
-    fn load_spreadsheet(&self, context: &Context, path: &Path, checks_status: bool) -> Result<Spreadsheet> {
-        let options = ReadOptions { column: self.column.as_deref(), filters: &self.filters, checks_status };
+    /// Reads the file at `path` with `options`, whose column and filters it sets.
+    fn load_spreadsheet(&self, context: &Context, path: &Path, options: ReadOptions<'_>) -> Result<Spreadsheet> {
+        let options = ReadOptions { column: self.column.as_deref(), filters: &self.filters, ..options };
         let spreadsheet = parse_spreadsheet(&read_text(path)?, &options);
         let spreadsheet = spreadsheet.map_err(|cause| failure!(InvalidInput, "{path:?}: {cause}"))?;
         for selection in &spreadsheet.unused_selections {
             context.output.print_warning(format_args!("{path:?}: {selection}"));
         }
+        let has_no_member = spreadsheet.members.is_empty() && spreadsheet.partly_selected_names.is_empty();
         if let Some(number) = spreadsheet.address_title_number {
             let message = format!("{path:?}: row {number} is above the header, so its email address is not read");
-            if spreadsheet.members.is_empty() {
+            if has_no_member {
                 return Err(failure!(InvalidInput, "{message}, and no other row has one"));
             }
             context.output.print_warning(message);
@@ -86,7 +89,7 @@ impl RowOptions {
         }
         // A file of which no row is valid is the wrong file, and must not read as an empty list.
         let invalid_count = spreadsheet.invalid_rows.len();
-        if invalid_count > 0 && spreadsheet.members.is_empty() {
+        if invalid_count > 0 && has_no_member {
             return Err(failure!(InvalidInput, "{path:?} has no valid row"));
         }
         if invalid_count > 0 && !self.skip_invalid {

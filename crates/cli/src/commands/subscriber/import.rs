@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use blindrelay_client::admin::{apply_issue, plan_import};
+use blindrelay_client::admin::{ChannelError, apply_issue, plan_import};
 use clap::Args;
 use serde_json::json;
 
@@ -47,7 +47,11 @@ pub async fn import_subscribers(context: &Context, options: ImportOptions) -> Re
     let skipped_names = apply_issue(&channel, &plan, issuer.expiry, table).await.map_err(explain_error)?;
     issuer.session.store_manifest(context);
     let (existing_count, removed_names) = (plan.existing_count, [plan.removed_names, skipped_names].concat());
-    let issued_count = members.len() - existing_count - removed_names.len();
+    let issued_count = members.len() - existing_count - removed_names.len() - plan.missing_key_names.len();
+    for name in &plan.missing_key_names {
+        let error = ChannelError::MissingPublicKey((*name).to_owned());
+        context.output.print_warning(format_args!("{error}; none was issued, so add the column \"public key\""));
+    }
 
     let expiry = format_time(issuer.expiry);
     let value = json!({
@@ -55,6 +59,7 @@ pub async fn import_subscribers(context: &Context, options: ImportOptions) -> Re
         "existing_count": existing_count,
         "removed_count": removed_names.len(),
         "removed": removed_names,
+        "missing_key": plan.missing_key_names,
         "duplicate_count": spreadsheet.duplicate_count,
         "filtered_count": spreadsheet.filtered_count,
         "invalid_count": spreadsheet.invalid_rows.len(),
@@ -68,6 +73,7 @@ pub async fn import_subscribers(context: &Context, options: ImportOptions) -> Re
         (spreadsheet.invalid_rows.len(), "invalid row", "."),
         (spreadsheet.filtered_count, "row", " because of --where."),
         (existing_count, "existing subscriber", "; --reissue includes them."),
+        (plan.missing_key_names.len(), "subscriber", " whose own key is missing."),
         (removed_names.len(), "removed subscriber", "; `subscriber readmit` admits one again:"),
     ] {
         if count > 0 {

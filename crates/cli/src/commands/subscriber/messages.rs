@@ -50,6 +50,7 @@ pub fn convert_error(error: ChannelError, list: &SubscriberList) -> anyhow::Erro
         ),
         ChannelError::Removed(_) => failure!(InvalidInput, "{error}; use `blindrelay subscriber readmit`"),
         ChannelError::AlreadySubscribed(_) => failure!(InvalidInput, "{error}; use --reissue for another ticket"),
+        ChannelError::MissingPublicKey(_) => failure!(InvalidInput, "{error}; pass it with --public-key"),
         ChannelError::NotRemoved(_) => {
             failure!(InvalidInput, "{error}; use `subscriber add --reissue` for another ticket")
         }

@@ -13,6 +13,7 @@ use super::messages::convert_error;
 use super::store::SubscriberStore;
 use crate::context::{Context, ExpiryPolicy};
 use crate::input::names::parse_address;
+use crate::input::spreadsheet::Spreadsheet;
 use crate::output::{format_count, format_table};
 
 #[derive(Args)]
@@ -36,13 +37,18 @@ pub struct RemoveOptions {
 }
 
 pub async fn remove_subscribers(context: &Context, options: RemoveOptions) -> Result<()> {
-    let names = match &options.file {
+    let (names, kept_names) = match &options.file {
         Some(path) => {
-            let members = options.rows.load_removals(context, path)?;
-            members.into_iter().map(|member| member.subscriber.name).collect()
+            let Spreadsheet { members, partly_selected_names, .. } = options.rows.load_removals(context, path)?;
+            (members.into_iter().map(|member| member.subscriber.name).collect(), partly_selected_names)
         }
-        None => options.emails,
+        None => (options.emails, Vec::new()),
     };
+    for name in &kept_names {
+        context.output.print_warning(format_args!(
+            "{name} is NOT removed, because --where does not select all of that subscriber's rows"
+        ));
+    }
     let session = context.create_admin(&options.target.admin, ExpiryPolicy::Accept)?;
     let channel_name = &options.target.channel;
     let channel =
@@ -58,7 +64,9 @@ pub async fn remove_subscribers(context: &Context, options: RemoveOptions) -> Re
     session.store_manifest(context);
     let subscribers = format_count(names.len(), "subscriber");
     let text = format!("Removed {subscribers} from {channel_name}; the roster has confirmed it.");
-    Ok(context.output.print_result(json!({ "removed_count": names.len(), "confirmed": true }), text)?)
+    Ok(context
+        .output
+        .print_result(json!({ "removed_count": names.len(), "kept": kept_names, "confirmed": true }), text)?)
 }
 
 fn print_dry_run(context: &Context, names: &[String], standings: Vec<Standing>) -> Result<()> {

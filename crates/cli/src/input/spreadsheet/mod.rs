@@ -6,12 +6,13 @@ mod filter;
 #[cfg(test)]
 mod tests;
 
-use std::collections::HashMap;
+use std::cell::OnceCell;
 use std::collections::hash_map::Entry;
+use std::collections::{HashMap, HashSet};
 
 use blindrelay_client::admin::Subscriber;
 use blindrelay_client::names::normalize_subscriber_name;
-use blindrelay_client::store::Record;
+use blindrelay_client::store::{Record, contains_secret};
 use blindrelay_proto::PublicIdentity;
 use zeroize::Zeroizing;
 
@@ -37,6 +38,8 @@ pub struct ReadOptions<'a> {
     pub filters: &'a [RowFilter],
     /// Whether a row that is read and marks a former member is an error.
     pub checks_status: bool,
+    /// Whether a subscriber is read only if the filters accept all of that subscriber's rows.
+    pub requires_all_rows: bool,
 }
 
 /// A subscriber with the rest of their row.
@@ -54,6 +57,8 @@ pub struct Spreadsheet {
     /// The headings of the columns that an output keeps.
     pub other_headings: Vec<String>,
     pub duplicate_count: usize,
+    /// The subscribers whom [`ReadOptions::requires_all_rows`] has excluded although one of their rows is selected.
+    pub partly_selected_names: Vec<String>,
     /// The rows that a filter rejected.
     pub filtered_count: usize,
     /// A description of each value of a negated filter that no row has.
@@ -73,7 +78,8 @@ pub fn parse_spreadsheet(text: &str, options: &ReadOptions<'_>) -> Result<Spread
     let (delimiter, header) = detect_layout(text, options.column)?;
     let header = header.as_ref();
     let mut selector = RowSelector::new(options.filters, header, Rows::new(text, delimiter))?;
-    let mut builder = Builder::new(header)?;
+    let mut builder = Builder::new(text, header)?;
+    let mut unselected_names = HashSet::new();
     for row in Rows::new(text, delimiter) {
         let row = row?;
         row.check_quotes(delimiter)?;
@@ -85,7 +91,15 @@ pub fn parse_spreadsheet(text: &str, options: &ReadOptions<'_>) -> Result<Spread
             continue;
         }
         selector.check_commas(&row)?;
-        match header.map_or(Ok(true), |header| selector.select_row(&row, header)) {
+        let selection = header.map_or(Ok(true), |header| selector.select_row(&row, header));
+        if options.requires_all_rows && !options.filters.is_empty() && selection != Ok(true) {
+            // The address of an ambiguous row may be in any column.
+            let is_address_index = |index| selection.is_err() || header.is_some_and(|it| it.address_index == index);
+            let cells = row.cells.iter().enumerate().filter(|(index, _)| is_address_index(*index));
+            let names = cells.filter_map(|(_, cell)| parse_address_cell(cell).ok());
+            unselected_names.extend(names.map(|name| normalize_subscriber_name(&name)));
+        }
+        match selection {
             Ok(true) => {}
             Ok(false) => {
                 builder.spreadsheet.filtered_count += 1;
@@ -102,6 +116,7 @@ pub fn parse_spreadsheet(text: &str, options: &ReadOptions<'_>) -> Result<Spread
         builder.add_row(&row, header)?;
     }
     selector.check_matches()?;
+    builder.exclude_members(&unselected_names);
     Ok(Spreadsheet {
         unused_exclusions: selector.list_unused_values(true),
         unused_selections: selector.list_unused_values(false),
@@ -109,7 +124,10 @@ pub fn parse_spreadsheet(text: &str, options: &ReadOptions<'_>) -> Result<Spread
     })
 }
 
-struct Builder {
+struct Builder<'a> {
+    text: &'a str,
+    has_secret: OnceCell<bool>,
+    address_index: Option<usize>,
     spreadsheet: Spreadsheet,
     /// The public key of each member, by canonical name.
     public_keys: HashMap<String, Option<PublicIdentity>>,
@@ -117,10 +135,16 @@ struct Builder {
     other_indexes: Vec<usize>,
 }
 
-impl Builder {
-    fn new(header: Option<&Header>) -> Result<Self, String> {
-        let mut builder =
-            Self { spreadsheet: Spreadsheet::default(), public_keys: HashMap::new(), other_indexes: Vec::new() };
+impl<'a> Builder<'a> {
+    fn new(text: &'a str, header: Option<&Header>) -> Result<Self, String> {
+        let mut builder = Self {
+            text,
+            has_secret: OnceCell::new(),
+            address_index: header.map(|header| header.address_index),
+            spreadsheet: Spreadsheet::default(),
+            public_keys: HashMap::new(),
+            other_indexes: Vec::new(),
+        };
         let Some(header) = header else { return Ok(builder) };
         if header.row.cells.len() > MAX_COLUMN_COUNT {
             return Err(format!("row {}: it has more than {MAX_COLUMN_COUNT} columns", header.row.line_number));
@@ -169,6 +193,12 @@ impl Builder {
     }
 
     fn add_invalid_row(&mut self, row: &Row, cause: &str) -> Result<(), String> {
+        // Nothing marks the later lines of a wrapped secret, and `cause` may quote one.
+        let cell = self.address_index.map_or(row.cells.as_slice(), |index| row.get_cell(index));
+        let may_be_secret =
+            !cell.is_empty() && !cell.contains('@') && *self.has_secret.get_or_init(|| contains_secret(self.text));
+        let cause =
+            if may_be_secret { "it has no email address, and may be part of a key, ticket or link" } else { cause };
         let invalid_rows = &mut self.spreadsheet.invalid_rows;
         invalid_rows.push(format!("row {}: {cause}", row.line_number));
         if invalid_rows.len() > MAX_INVALID_ROW_COUNT {
@@ -178,6 +208,15 @@ impl Builder {
             ));
         }
         Ok(())
+    }
+
+    /// Moves the members whose canonical names are in `names` to [`Spreadsheet::partly_selected_names`].
+    fn exclude_members(&mut self, names: &HashSet<String>) {
+        let is_excluded = |member: &mut Member| {
+            !names.is_empty() && names.contains(&normalize_subscriber_name(&member.subscriber.name))
+        };
+        let excluded = self.spreadsheet.members.extract_if(.., is_excluded);
+        self.spreadsheet.partly_selected_names = excluded.map(|member| member.subscriber.name).collect();
     }
 
     fn add_member(&mut self, subscriber: Subscriber, row: &Row) -> Result<(), String> {

@@ -15,7 +15,7 @@ fn parse_names(text: &str, column: Option<&str>) -> Result<Vec<String>, String> 
 
 fn parse_filtered(text: &str, filters: &[&str]) -> Result<Vec<String>, String> {
     let filters: Vec<RowFilter> = filters.iter().map(|filter| filter.parse().unwrap()).collect();
-    parse_with(text, &ReadOptions { column: None, filters: &filters, checks_status: true })
+    parse_with(text, &ReadOptions { filters: &filters, checks_status: true, ..ReadOptions::default() })
 }
 
 #[test]

@@ -32,6 +32,8 @@ pub struct Comparison {
     pub suspensions: Suspensions,
     /// The list's tickets that took the gap serial, and that a restored removal therefore does not void.
     gap_issues: Vec<(SubscriberId, Serial)>,
+    /// The next serial of each subscriber whose own key the list has.
+    own_keys: Vec<(SubscriberId, Serial)>,
 }
 
 impl Comparison {
@@ -50,7 +52,7 @@ impl Comparison {
         let mut records = Vec::with_capacity(names.len());
         let mut offset = 0;
         let mut suspensions = Suspensions::default();
-        let (mut gap_issues, mut uncovered_indices) = (Vec::new(), Vec::new());
+        let (mut gap_issues, mut own_keys, mut uncovered_indices) = (Vec::new(), Vec::new(), Vec::new());
         for (name, ids) in names.iter().zip(id_groups) {
             let entry = list.find_entry(name.as_ref());
             let stored = &registers[offset..][..ids.len()];
@@ -74,6 +76,7 @@ impl Comparison {
                     uncovered_indices.push(records.len());
                 }
             }
+            own_keys.extend(record.find_listed_key(entry).map(|_| (record.id, record.register.get_next_serial())));
             records.push(record);
             offset += ids.len();
         }
@@ -102,7 +105,7 @@ impl Comparison {
         }
         let is_recovery_pending =
             gap_serial > UPGRADE_GAP_SERIAL && admin.read_recovered_serial(channel).await? < gap_serial;
-        Ok(Self { records, gap_serial, is_recovery_pending, suspensions, gap_issues })
+        Ok(Self { records, gap_serial, is_recovery_pending, suspensions, gap_issues, own_keys })
     }
 
     /// Applies every [`Repair::Merge`], restores the aliases, and writes what is decided about suspended tickets.
@@ -111,6 +114,11 @@ impl Comparison {
         let aliases = self.records.iter().filter(|record| record.has_lost_alias).flat_map(|record| &record.aliases);
         let registers = merged.map(|record| (record.id, record.register)).chain(aliases.copied()).collect();
         admin.restore_gap_issues(list.get_channel(), self.gap_issues.clone()).await?;
+        match admin.roster.record_own_keys(admin.timeout, list.get_channel(), self.own_keys.clone()).await {
+            // The removals of a synchronization must succeed on a full roster.
+            Err(error) if error.is_roster_full() => {}
+            result => result?,
+        }
         self.suspensions.write_decisions(admin, list.get_channel()).await?;
         admin.restore_registers(list.get_channel(), self.gap_serial, registers).await
     }

@@ -46,6 +46,9 @@ pub enum ChannelError {
     /// The subscriber with this name has a ticket.
     #[error("{0} is already a subscriber")]
     AlreadySubscribed(String),
+    /// The tickets of the subscriber with this name are for that subscriber's own key, which is neither given nor listed.
+    #[error("the tickets of {0} are for the subscriber's own key, which this subscriber list lacks")]
+    MissingPublicKey(String),
     /// The subscriber with this name needs no readmission.
     #[error("{0} is not removed")]
     NotRemoved(String),

@@ -167,17 +167,6 @@ impl Issuer<'_> {
         Ok(())
     }
 
-    /// Returns the subscriber's own key from the list, unless a removal has voided the tickets for it: the key may have
-    /// been the reason.
-    fn find_stored_key(&self, name: &str, record: &SubscriberRecord) -> Option<PublicIdentity> {
-        let entry = self.channel.list.find_entry(name).filter(|entry| !entry.is_removed)?;
-        // An entry of an earlier format has no serial, so any removal may have followed its ticket.
-        let max_serial = entry.tickets.iter().map(|ticket| ticket.serial).max();
-        let may_be_void =
-            max_serial.map_or(record.has_revoked_serial(), |serial| serial <= record.register.revoked_serial);
-        entry.public_key.filter(|_| !may_be_void)
-    }
-
     /// Gives the roster what it has lost about `subscribers`, and returns their records.
     async fn repair_records(&self, subscribers: &[&Subscriber], is_readmission: bool) -> Result<Comparison> {
         let admin = self.channel.admin;
@@ -212,8 +201,9 @@ impl Issuer<'_> {
     ) -> Result<(Vec<Option<TicketFile>>, Vec<Delivery<'a>>)> {
         let Comparison { records, gap_serial, .. } =
             self.repair_records(subscribers, is_readmission).await.with_outcome(NoTicket)?;
-        let apply_stored_key = |(subscriber, record): (&&Subscriber, _)| {
-            let stored_key = self.find_stored_key(&subscriber.name, record).filter(|_| !is_readmission);
+        let apply_stored_key = |(subscriber, record): (&&Subscriber, &SubscriberRecord)| {
+            let stored_key =
+                record.find_listed_key(self.channel.list.find_entry(&subscriber.name)).filter(|_| !is_readmission);
             let (name, public_key) = (subscriber.name.clone(), subscriber.public_key.or(stored_key));
             if public_key.is_none()
                 && self.channel.list.find_entry(&name).is_some_and(|entry| entry.public_key.is_some())

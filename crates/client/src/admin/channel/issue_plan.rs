@@ -1,5 +1,6 @@
 //! Decides who gets a ticket.
 
+use super::comparison::Comparison;
 use super::error::{ChannelError, Outcome, Result, WithOutcome};
 use super::session::ChannelAdmin;
 use super::standing::Standing;
@@ -15,6 +16,8 @@ pub struct IssuePlan<'a> {
     pub(super) readmitted: Vec<Recipient<'a>>,
     /// The members who are skipped because they need a readmission.
     pub removed_names: Vec<&'a str>,
+    /// The members who are skipped because their tickets are for their own keys, which are neither given nor listed.
+    pub missing_key_names: Vec<&'a str>,
     /// The number of members who are skipped because they have a ticket.
     pub existing_count: usize,
 }
@@ -38,12 +41,14 @@ pub async fn plan_issue<'a>(
     kind: IssueKind,
 ) -> Result<IssuePlan<'a>> {
     let (name, recipients) = (subscriber.name.clone(), vec![(0, subscriber)]);
-    match (kind, read_standings(channel, &[subscriber]).await?[0]) {
+    let (standing, lacks_own_key) = read_standings(channel, &[subscriber], kind == IssueKind::Reissue).await?[0];
+    match (kind, standing) {
         (IssueKind::Readmission, Standing::New) => Err(ChannelError::UnknownNames(vec![name])),
         (IssueKind::Readmission, Standing::Active) => Err(ChannelError::NotRemoved(name)),
         (IssueKind::Readmission, _) => Ok(IssuePlan { readmitted: recipients, ..IssuePlan::default() }),
         (_, standing) if standing.requires_readmission() => Err(ChannelError::Removed(name)),
         (IssueKind::First, Standing::Active) => Err(ChannelError::AlreadySubscribed(name)),
+        _ if lacks_own_key => Err(ChannelError::MissingPublicKey(name)),
         _ => Ok(IssuePlan { issued: recipients, ..IssuePlan::default() }),
     }
 }
@@ -54,21 +59,41 @@ pub async fn plan_import<'a>(
     members: &[&'a Subscriber],
     is_reissue: bool,
 ) -> Result<IssuePlan<'a>> {
-    let standings = read_standings(channel, members).await?;
+    let standings = read_standings(channel, members, is_reissue).await?;
     let mut plan = IssuePlan::default();
-    for (index, (member, standing)) in members.iter().zip(standings).enumerate() {
+    for (index, (member, (standing, lacks_own_key))) in members.iter().zip(standings).enumerate() {
         match standing {
             _ if standing.requires_readmission() => plan.removed_names.push(&member.name),
             Standing::Active if !is_reissue => plan.existing_count += 1,
+            _ if lacks_own_key => plan.missing_key_names.push(&member.name),
             _ => plan.issued.push((index, member)),
         }
     }
     Ok(plan)
 }
 
-/// Fails if the channel has no list, or one that anyone could have written.
-async fn read_standings(channel: &ChannelAdmin<'_>, members: &[&Subscriber]) -> Result<Vec<Standing>> {
+/// Returns the standing of each of `members`, and whether a ticket would lack the member's own key. That is checked for
+/// those who have a ticket only if `is_reissue`. Fails if the channel has no list, or one that anyone could have written.
+async fn read_standings(
+    channel: &ChannelAdmin<'_>,
+    members: &[&Subscriber],
+    is_reissue: bool,
+) -> Result<Vec<(Standing, bool)>> {
     channel.require_list()?;
     channel.check_authentication().await?;
-    channel.read_standings(members).await.with_outcome(Outcome::NoTicket)
+    let (admin, list) = (channel.admin, &channel.list);
+    let records = Comparison::read_records(admin, list, members).await.with_outcome(Outcome::NoTicket)?.records;
+    let is_unchecked = |index: &usize| {
+        let (member, record) = (members[*index], &records[*index]);
+        (record.standing == Standing::Undelivered || (record.standing == Standing::Active && is_reissue))
+            && member.public_key.or_else(|| record.find_listed_key(list.find_entry(&member.name))).is_none()
+    };
+    let indexes = Vec::from_iter((0..records.len()).filter(is_unchecked));
+    let subscribers = indexes.iter().map(|index| (records[*index].id, records[*index].register.get_next_serial()));
+    let flags = admin.roster.check_own_keys(admin.timeout, list.get_channel(), subscribers.collect()).await;
+    let mut standings = Vec::from_iter(records.iter().map(|record| (record.standing, false)));
+    for (index, has_own_key) in indexes.into_iter().zip(flags.with_outcome(Outcome::NoTicket)?) {
+        standings[index].1 = has_own_key;
+    }
+    Ok(standings)
 }

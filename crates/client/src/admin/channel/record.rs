@@ -1,6 +1,6 @@
 //! What the roster and the list together know about one name.
 
-use blindrelay_proto::{Serial, SubscriberId};
+use blindrelay_proto::{PublicIdentity, Serial, SubscriberId};
 
 use super::standing::Standing;
 use crate::admin::{Register, SubscriberState, combine_states};
@@ -87,6 +87,16 @@ impl SubscriberRecord {
     pub fn iterate_states(&self, gap_serial: Serial) -> impl Iterator<Item = (SubscriberId, SubscriberState)> {
         let aliases = self.aliases.iter().map(|(id, register)| (*id, register.state));
         std::iter::once((self.id, get_current_state(self.register, gap_serial))).chain(aliases)
+    }
+
+    /// Returns the subscriber's own key from `entry`, unless a removal has voided the tickets for it: the key may have
+    /// been the reason.
+    pub fn find_listed_key(&self, entry: Option<&SubscriberEntry>) -> Option<PublicIdentity> {
+        let entry = entry.filter(|entry| !entry.is_removed)?;
+        // An entry of an earlier format has no serial, so any removal may have followed its ticket.
+        let max_serial = entry.tickets.iter().map(|ticket| ticket.serial).max();
+        let may_be_void = max_serial.map_or(self.has_revoked_serial(), |serial| serial <= self.register.revoked_serial);
+        entry.public_key.filter(|_| !may_be_void)
     }
 
     /// Returns whether any pseudonym was ever removed.
