@@ -145,3 +145,8 @@ At p50, joins take 2.2 times their limit, call setups 1.9, failovers 2.5, the re
 - **The hosts.** Clients and relays share guests whose steal time changes within minutes, so a probe cannot avoid it. A verdict on every wait needs dedicated machines.
 - **Round trips and timers.** A join's admission takes two round trips, the first only for the key stream's header, which the greeting could carry. The tree waits 320 ms for a dead source, and a restarted publisher's header needs 363 ms without any load. I changed none of them, since they miss no bound.
 - **Not traced:** with seed 9201, about 3% of each zone's viewers got their next key 5.9 s after a distributor's death, and their first new session after 5.4 s. I suspect that their second distributor's key stream crossed the starved zone.
+
+## After the fixes to 0.4.0
+
+**The question** is whether the fixes of blackouts, floods and removals have changed any phase at full size, and so which table the speed work starts from.
+The layout is the same, and the seed is the first from 9,400 on that leaves each zone a relay.

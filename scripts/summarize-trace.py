@@ -101,6 +101,7 @@ def split_wait(milestones: Sequence[Milestone], start: int, frame_time: int, end
 def list_phases(shards: Sequence[Shard]) -> list[Phase]:
     first = shards[0]
     events = first["events"]
+    scheduled_times = {time for time, _ in first["interruptions"]}
     phases: dict[tuple[str, int], Phase] = {}
 
     def add_request(kind: str, period: tuple[str, int, int], request: Request) -> None:
@@ -118,7 +119,10 @@ def list_phases(shards: Sequence[Shard]) -> list[Phase]:
 
     def name_interruption(time: int) -> tuple[str, int, int]:
         faults = [event for event in events if event["action"] == "fault" and event["start"] <= time]
-        return (faults[-1]["description"] if faults else "interruption"), time, time
+        fault = max(faults, key=lambda event: event["start"])
+        # An unscheduled interruption, such as a rebinding, has the time at which each client's generator applied it.
+        start = time if time in scheduled_times else fault["start"]
+        return fault["description"], start, start
 
     for shard in shards:
         index, clients, links = shard["shard_index"], read_milestones(shard), [*shard["links"], "default"]

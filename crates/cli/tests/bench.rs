@@ -18,7 +18,10 @@ duration_s = 8
 cluster = { relay_count = 2, roster_count = 1 }
 media.voice = { audio_kbps = 32 }
 broadcast = [{ name = "news", media = "voice", viewer_count = 10, ramp_s = 1 }]
-event = [{ at_s = 3, action = "remove", broadcast = "news", count = 2 }]
+event = [
+    { at_s = 2, action = "rebind", target = "viewer:random", count = 10 },
+    { at_s = 3, action = "remove", broadcast = "news", count = 2 },
+]
 expect = { "viewers.join_ms.count" = { min = 10 } }
 "#;
 
@@ -96,6 +99,9 @@ fn check_trace_summary(directory: &Path) {
     assert_eq!((times[1], times[5]), (2.0, 10.0), "machines and requests in {summary}");
     assert!(cpu[..8].iter().sum::<f64>() > 0.0, "{summary}");
     assert_eq!(list_rows("remove 2 viewers from news: removals")[0][5], 2.0, "{summary}");
+    // Each machine rebinds its viewers at a slightly different time.
+    let rebinding_times = &list_rows("rebind viewer:random x10: viewers")[0];
+    assert_eq!((rebinding_times[1], rebinding_times[5]), (2.0, 10.0), "machines and requests in {summary}");
     // Native viewers have no QUIC handshake, and an audio stream has no keyframe.
     let [_, _, quic_ms, _, _, admission_ms, _, _, keyframe_ms] = list_rows("ramp: joins, fastest 90%")[0][..] else {
         panic!("{summary}")
