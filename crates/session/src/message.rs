@@ -158,6 +158,9 @@ pub enum Message {
     CrowdSourceLost,
     /// The relay with this key, of the sender's zone, runs again. A viewer in a browser opens a standby session to it.
     StandbyRelay(ExchangeKey),
+    /// A standby relay tells a publisher that its parent has left a ping unanswered. The fields are those of the `Subscribe`
+    /// that it would send as the ingest relay.
+    ParentSilent { incarnation: Incarnation, start: Start, next_generation: u64 },
 }
 
 /// What a viewer and its relay exchange about a key stream. Its `Announce`, `Reply` and `KeySlice` need no such envelope.

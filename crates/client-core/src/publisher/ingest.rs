@@ -46,6 +46,9 @@ pub struct Ingest {
     isolated_links: Vec<LinkId>,
     /// Until when those get no copy, because the uplink had no room for one.
     isolation_end: Instant,
+    /// When a standby's `ParentSilent` last counted, and when one next does.
+    last_silence_report: Option<Instant>,
+    next_silence_report: Instant,
     queue_comparison: QueueComparison,
     joins: JoinCredit,
 }
@@ -81,7 +84,11 @@ impl Ingest {
             if let Some(previous_link) = self.link {
                 connection.endpoint.send(previous_link, &Message::SetPrimary(false));
                 if let Some(broadcast) = &mut broadcast {
-                    broadcast.unsubscribe(previous_link);
+                    broadcast.replace_ingest_link(&mut connection.endpoint, previous_link, link);
+                }
+                // A standby that reports falsely must not cause a move at each loss of a few pings.
+                if self.last_silence_report.take().is_some_and(|time| now.instant < time + SOURCE_TIMEOUT) {
+                    self.next_silence_report = now.instant + MIN_CHOICE_INTERVAL;
                 }
             }
             connection.endpoint.send(link, &Message::SetPrimary(true));
@@ -218,6 +225,15 @@ impl Ingest {
                 Message::JoinBlocked { sent_count } => self.joins.handle_blocked_report(endpoint, link, sent_count),
                 // A standby reports that another relay has sent it invalid data, or that it has no parent.
                 Message::SourceLost => self.report_expiry = now.instant + REPORT_LIFETIME,
+                Message::ParentSilent { incarnation, start, next_generation } => {
+                    if let Some(ingest_link) = self.link.filter(|_| now.instant >= self.next_silence_report) {
+                        connection.selector.confirm_silence(now.instant, ingest_link);
+                        self.last_silence_report = Some(now.instant);
+                    }
+                    if let Some(broadcast) = broadcast.filter(|broadcast| broadcast.incarnation() == incarnation) {
+                        broadcast.prepare_subscription(now, link, start, next_generation);
+                    }
+                }
                 Message::SetIsolated(is_isolated) => {
                     // Of two relays, either can isolate the other.
                     let is_isolated = is_isolated && connection.selector.get_relay_count() > RANKED_LINK_COUNT;

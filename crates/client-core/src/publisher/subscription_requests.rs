@@ -29,10 +29,16 @@ pub struct Request {
     pub start: Start,
     pub next_generation: u64,
     requested_at: Instant,
-    /// When a standby gets the stream, unless the first copy is impaired before.
+    /// When a standby gets the stream, unless the first copy is impaired before. `Instant::MAX` for a provisional request.
     grant_time: Instant,
     /// When the first copy was last unimpaired, or `requested_at`.
     last_unimpaired: Instant,
+}
+
+impl Request {
+    fn is_provisional(&self) -> bool {
+        self.grant_time == Instant::MAX
+    }
 }
 
 #[derive(Default)]
@@ -52,6 +58,16 @@ impl SubscriptionRequests {
         );
     }
 
+    /// Inserts a request that is granted only if `link` leads to the ingest relay within `SOURCE_TIMEOUT`. Its relay has
+    /// made an ordinary one by then if it still lacks the stream.
+    pub fn insert_provisional(&mut self, now: Instant, link: LinkId, start: Start, next_generation: u64) {
+        if self.0.get(&link).is_none_or(Request::is_provisional) {
+            let grant_time = Instant::MAX;
+            self.0
+                .insert(link, Request { start, next_generation, requested_at: now, grant_time, last_unimpaired: now });
+        }
+    }
+
     pub fn remove(&mut self, link: LinkId) {
         self.0.remove(&link);
     }
@@ -66,6 +82,7 @@ impl SubscriptionRequests {
         fanout: &Fanout,
         endpoint: &Endpoint,
     ) -> Option<(LinkId, Request)> {
+        self.0.retain(|_, request| !request.is_provisional() || now < request.requested_at + SOURCE_TIMEOUT);
         if self.0.is_empty() {
             return None;
         }

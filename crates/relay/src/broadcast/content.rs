@@ -76,11 +76,16 @@ impl Content {
         Message::Announce(self.header.clone())
     }
 
+    /// Returns the start of the bundles that this relay lacks.
+    pub fn get_next_start(&self) -> Start {
+        self.fanout.get_last_sequence().map_or(Start::Backfill, Start::After)
+    }
+
     /// Returns the request for everything that this relay lacks.
     pub fn create_subscription(&self) -> Message {
         Message::Subscribe {
             incarnation: self.incarnation(),
-            start: self.fanout.get_last_sequence().map_or(Start::Backfill, Start::After),
+            start: self.get_next_start(),
             next_generation: Some(self.updates.get_next_generation()),
             renditions: Default::default(),
         }

@@ -64,6 +64,8 @@ pub struct Broadcast {
     previous_end: Option<(Incarnation, Message)>,
     /// The link of the newest bundle, which leads to the publisher.
     source: Option<LinkId>,
+    /// When a standby relay last told its publishers that the parent at `source` is silent.
+    silence_reported_at: Instant,
     /// The arrival of the newest bundle or incarnation.
     last_progress: Instant,
     /// The arrival of the newest bundle that a source delivered whole and with its keys, or of the incarnation.
@@ -101,6 +103,7 @@ impl Broadcast {
             content: None,
             previous_end: None,
             source: None,
+            silence_reported_at: Instant::ZERO,
             last_progress: now,
             last_delivery: now,
             is_fault_reported: false,
@@ -475,6 +478,7 @@ impl Broadcast {
         self.unused_since = if is_needed { None } else { self.unused_since.or(Some(now)) };
         self.update_subscriptions(context);
         let repeat_time = self.repeat_subscriptions(context);
+        let silence_time = self.report_silent_parent(context);
         self.report_isolation(context);
         let loss_time = self.report_source_fault(context);
         let fanout_time = self.content.as_mut().and_then(|content| {
@@ -495,6 +499,7 @@ impl Broadcast {
             self.parents.poll_timeout(),
             standby_time,
             repeat_time,
+            silence_time,
             self.get_linger_end(),
             loss_time,
         ])

@@ -99,6 +99,24 @@ impl Broadcast {
         }
     }
 
+    /// Tells each publisher whose standby this relay is, once, that the parent which was supplying frames has left a ping
+    /// unanswered. That is usually the ingest relay. Returns when that is due.
+    pub(super) fn report_silent_parent(&mut self, context: &mut Context<'_>) -> Option<Instant> {
+        // Between heartbeats the link has only pings, and the loss of one shows nothing.
+        let content = self.content.as_ref().filter(|content| content.last_frame == content.last_bundle)?;
+        let mut publishers = self.neighbors.iter().filter(|(_, neighbor)| neighbor.is_standby_publisher()).peekable();
+        publishers.peek().filter(|_| self.silence_reported_at <= self.last_progress)?;
+        let deadline = self.parents.get_answer_deadline(self.source?, context.endpoint)?;
+        if context.now.instant < deadline {
+            return Some(deadline);
+        }
+        self.silence_reported_at = context.now.instant;
+        let (start, next_generation) = (content.get_next_start(), content.get_next_generation());
+        let message = Message::ParentSilent { incarnation: content.incarnation(), start, next_generation };
+        publishers.for_each(|(link, _)| context.endpoint.send(*link, &message));
+        None
+    }
+
     /// Tells the publishers whose stream this relay takes whether it could pass that to any other relay. An uplink with
     /// room for one copy must not give it to a relay that cannot.
     pub(super) fn report_isolation(&mut self, context: &mut Context<'_>) {

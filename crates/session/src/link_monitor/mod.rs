@@ -27,6 +27,8 @@ pub const MAX_TOLERATED_LOSS: f64 = 0.25;
 const MAX_LOSS_RATIO: f64 = 0.65;
 /// A link without media sends pings until the chance that all of them were lost is below this.
 const FALSE_SILENCE_PROBABILITY: f64 = 1e-4;
+/// The same for a silence that another node has found too, on its own path to the relay.
+const FALSE_CONFIRMED_SILENCE_PROBABILITY: f64 = 0.05;
 
 /// A reason for suspicion, and the start of the period in which there has been one.
 pub type Suspicion = Option<(FailoverReason, Instant)>;
@@ -53,6 +55,8 @@ pub(crate) struct LinkMonitor {
     /// It is retained during a failure, because a failed link shows neither its loss nor its delay.
     pub degradation: Suspicion,
     pub last_progress: Instant,
+    /// When another node last reported that the relay is silent. A later packet refutes that.
+    pub silence_report_time: Instant,
     /// With `None`, only the first progress is expected.
     stall_timeout: Option<Duration>,
     /// Whether the relay sends almost nothing but answers to pings, so that every ping is a chance of a false silence.
@@ -81,6 +85,7 @@ impl LinkMonitor {
             failure: None,
             degradation: None,
             last_progress: now,
+            silence_report_time: Instant::ZERO,
             stall_timeout,
             is_idle,
             ping_delay: (Duration::ZERO, now),
@@ -194,17 +199,25 @@ impl LinkMonitor {
         status.has_incomplete_media || is_lossy || self.has_heavy_loss()
     }
 
-    fn get_silence_time(&self, status: &LinkStatus) -> Instant {
+    /// Returns when the answer to the first ping is overdue, unless another packet arrives.
+    pub fn get_answer_deadline(&self, status: &LinkStatus) -> Instant {
         let first_ping = (status.last_received + self.ping_delay.0 + status.ping_allowance).max(self.ping_delay.1);
         // Only a ping brings a packet on a link without media, so that needs the whole round trip.
         let is_streaming = self.stall_timeout.is_some()
             && self.is_proven()
             && (status.has_incomplete_media || status.last_received < self.last_progress + MAX_SEND_INTERVAL);
         let answer_delay = (status.rtt * 3 / 2).min(if is_streaming { MAX_SILENCE_ALLOWANCE } else { Duration::MAX });
+        first_ping + get_overload_allowance(status) + answer_delay
+    }
+
+    fn get_silence_time(&self, status: &LinkStatus) -> Instant {
         let loss = if self.is_idle { self.estimate_loss().unwrap_or(0.1) } else { 0.0 };
-        let ping_count = (2..9).find(|count| (1.0 - (1.0 - loss).powi(2)).powi(*count) < FALSE_SILENCE_PROBABILITY);
+        let is_confirmed = self.silence_report_time > status.last_received;
+        let max_probability =
+            if is_confirmed { FALSE_CONFIRMED_SILENCE_PROBABILITY } else { FALSE_SILENCE_PROBABILITY };
+        let ping_count = (2..9).find(|count| (1.0 - (1.0 - loss).powi(2)).powi(*count) < max_probability);
         let ping_duration = PING_TIMEOUT + PING_INTERVAL * (ping_count.unwrap_or(9) as u32 - 2);
-        let silence_time = first_ping + get_overload_allowance(status) + ping_duration + answer_delay;
+        let silence_time = self.get_answer_deadline(status) + ping_duration;
         // A relay that does not hear this side goes on sending for a while.
         let report_time =
             status.unanswered_since.map(|since| since + REPORT_TIMEOUT + SLOW_PING_DELAY + status.rtt * 2);

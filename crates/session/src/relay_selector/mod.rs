@@ -245,6 +245,11 @@ impl RelaySelector {
         self.find_link(link).is_some_and(|link| link.monitor.is_silent())
     }
 
+    /// Returns when the relay of the activated `link` has left a ping unanswered, unless a packet arrives. A silence takes more.
+    pub fn get_answer_deadline(&self, link: LinkId, endpoint: &Endpoint) -> Option<Instant> {
+        Some(self.find_link(link)?.monitor.get_answer_deadline(&endpoint.get_status(link)?))
+    }
+
     /// Returns the number of relays among the candidates.
     pub fn get_relay_count(&self) -> usize {
         self.candidates.relay_count
@@ -388,6 +393,12 @@ impl RelaySelector {
         if std::mem::replace(&mut link.monitor.declared_failure, reason) != reason {
             self.next_check = Instant::ZERO;
         }
+    }
+
+    /// Records another node's report that the relay at `link` is silent. Fewer unanswered pings then show the same.
+    pub fn confirm_silence(&mut self, now: Instant, link: LinkId) {
+        self.find_link_mut(link).into_iter().for_each(|link| link.monitor.silence_report_time = now);
+        self.next_check = now;
     }
 
     /// Counts the lag of `link` from `now`, because the owner has come one step closer to progress.

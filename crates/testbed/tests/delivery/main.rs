@@ -1,6 +1,7 @@
 //! Each frame that a publisher is given reaches a relay or is in exactly one drop counter, and a blocking input loses none.
 
 mod bitrate;
+mod ingest_failover;
 mod keyframe_requests;
 mod live_audio;
 mod narrow_drain;

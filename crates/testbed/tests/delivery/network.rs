@@ -41,6 +41,8 @@ pub enum Fault {
     UplinkOutage,
     /// Those between the publisher and the relay that was its ingest relay before the fault.
     IngestOutage,
+    /// Those between two relays.
+    BackboneOutage,
     ViewerStall,
     /// All datagrams from and to the viewer are lost.
     ViewerOutage,
@@ -184,6 +186,9 @@ impl Network {
             let addresses = [datagram.source, datagram.destination];
             !(addresses.contains(&get_address(PUBLISHER_PORT)) && addresses.into_iter().any(is_blocked))
         });
+        if fault == Some(Fault::BackboneOutage) {
+            arrivals.retain(|datagram| datagram.source.port().max(datagram.destination.port()) >= PUBLISHER_PORT);
+        }
         if fault == Some(Fault::ViewerOutage) {
             arrivals.retain(|datagram| ![datagram.source, datagram.destination].contains(&get_address(VIEWER_PORT)));
         }
