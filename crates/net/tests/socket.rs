@@ -153,10 +153,12 @@ mod linux {
             sample_interval: u32::MAX,
             first_exempt_tag: u16::MAX,
             exempt_tag_count: 3,
+            listed_tags: (0x200..).step_by(2).take(ShortPacketFilter::MAX_LISTED_COUNT).collect(),
         };
         receiver.set_short_packet_filter(Some(&filter)).unwrap();
-        let dropped = [(0x40, 2, 59), (0x40, u16::MAX - 1, 30), (0x7f, 0x100, 4)];
+        let dropped = [(0x40, 2, 59), (0x40, u16::MAX - 1, 30), (0x7f, 0x201, 4)];
         let passed = [(0x40, 2, 60), (0xc0, 2, 30), (0x40, u16::MAX, 30), (0x40, 0, 30), (0x40, 1, 59)];
+        let passed = [&passed[..], &[(0x40, 0x200, 30), (0x40, *filter.listed_tags.last().unwrap(), 30)]].concat();
         let packets = Vec::from_iter(dropped.iter().chain(&passed).map(|&(a, b, c)| create_packet(a, b, c)));
         send_datagrams(&mut sender, receiver.local_address(), &packets);
         assert_eq!(receive_datagrams(&mut receiver, passed.len()).1, packets[dropped.len()..]);

@@ -60,10 +60,12 @@ impl WebTransportListener {
 
     /// Runs before the first packet of a handshake is sent, so that the client's replies are exempt.
     fn update_packet_filter(&mut self, now: Instant) {
-        let filter = self.server.get_packet_filter(now);
-        if std::mem::replace(&mut self.packet_filter, filter) != filter {
+        let filter = self.server.update_packet_filter(now);
+        // The socket counts the filter's drops when it is replaced.
+        if self.packet_filter.as_ref() != filter || self.drop_reporter.is_due(now) {
+            self.packet_filter = filter.cloned();
             #[cfg(target_os = "linux")]
-            if self.socket.set_short_packet_filter(filter.as_ref()).is_err() {
+            if self.socket.set_short_packet_filter(filter).is_err() {
                 self.table.count_event("socket_filter_failed");
             }
         }

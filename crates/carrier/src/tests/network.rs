@@ -59,7 +59,7 @@ fn is_filtered(filter: &ShortPacketFilter, packet: &[u8], entropy: &mut Entropy)
     let Some(tag) = packet.get(ShortPacketFilter::TAG_INDEX..).and_then(<[u8]>::first_chunk) else { return true };
     packet.len() < filter.min_length
         && packet[0] < 0x80
-        && u16::from_be_bytes(*tag).wrapping_sub(filter.first_exempt_tag) >= filter.exempt_tag_count
+        && !filter.is_exempt(u16::from_be_bytes(*tag))
         && !entropy.generate_u64().is_multiple_of(filter.sample_interval.into())
 }
 
@@ -154,7 +154,7 @@ impl<C: TestClient> Network<C> {
             Event::Opened(_) | Event::Closed => {}
         };
         while let Some((_, source, mut packet)) = self.uplink.pop_front_if(|(time, ..)| *time <= now) {
-            if self.server.get_packet_filter(now).is_some_and(|filter| is_filtered(&filter, &packet, &mut sampler)) {
+            if self.server.update_packet_filter(now).is_some_and(|filter| is_filtered(filter, &packet, &mut sampler)) {
                 continue;
             }
             self.read_count += 1;

@@ -30,7 +30,7 @@ fn add_sessions(network: &mut Network<impl TestClient>) {
             }
         }
     }
-    assert!(network.server.get_packet_filter(network.now).is_some());
+    assert!(network.server.update_packet_filter(network.now).is_some());
 }
 
 /// Plays for 8 s, and returns how many packets the server has read, and how many sends it has made.

@@ -61,7 +61,7 @@ pub struct Handshake {
     redundancy: HandshakeRedundancy,
     ping_time: Instant,
     ping_count: u32,
-    _exemption: Exemption,
+    exemption: Exemption,
     table: Arc<SessionTable>,
 }
 
@@ -86,7 +86,7 @@ impl Handshake {
             redundancy: HandshakeRedundancy::default(),
             ping_time: now,
             ping_count: 0,
-            _exemption: exemption,
+            exemption,
             table,
         }
     }
@@ -135,7 +135,8 @@ impl Handshake {
     pub fn into_established(self, now: Instant, resources: &mut Resources) -> Option<Established> {
         let Phase::Open(permit) = self.phase else { return None };
         let addresses = [self.first_address, self.connection.remote_address()];
-        Some(Established::new(now, self.recorder.take_handoff(self.connection)?, addresses, permit, resources))
+        let handoff = self.recorder.take_handoff(self.connection)?;
+        Some(Established::new(now, handoff, addresses, permit, self.exemption, resources))
     }
 
     /// Runs the timers that are due, and appends all pending packets to `outbox`.

@@ -82,9 +82,9 @@ impl Server {
         self.acceptor.pacer.set_rate(rate);
     }
 
-    /// Returns which of the clients' packets the socket should drop at `now`. It changes about once a second.
-    pub fn get_packet_filter(&self, now: Instant) -> Option<ShortPacketFilter> {
-        self.is_shedding().then(|| self.tag_clock.create_filter(now))
+    /// Returns which of the clients' packets the socket should drop at `now`. It changes up to 16 times a second.
+    pub fn update_packet_filter(&mut self, now: Instant) -> Option<&ShortPacketFilter> {
+        self.is_shedding().then(|| self.tag_clock.update_filter(now))
     }
 
     fn is_shedding(&self) -> bool {

@@ -54,7 +54,7 @@ enum Protocol {
 }
 
 /// Which QUIC packets with a short header the kernel drops before they reach a [`Socket`]. It needs Linux.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ShortPacketFilter {
     /// Packets of at least this length pass.
     pub min_length: usize,
@@ -64,11 +64,20 @@ pub struct ShortPacketFilter {
     pub first_exempt_tag: u16,
     /// See `first_exempt_tag`.
     pub exempt_tag_count: u16,
+    /// Further exempt tags, at most [`MAX_LISTED_COUNT`](Self::MAX_LISTED_COUNT).
+    pub listed_tags: Vec<u16>,
 }
 
 impl ShortPacketFilter {
     /// The index in a packet of its big-endian tag, which follows the first byte of the connection ID.
     pub const TAG_INDEX: usize = 2;
+    /// A jump in the kernel's filter language skips at most 255 instructions.
+    pub const MAX_LISTED_COUNT: usize = 240;
+
+    /// Returns whether every packet with `tag` passes.
+    pub fn is_exempt(&self, tag: u16) -> bool {
+        tag.wrapping_sub(self.first_exempt_tag) < self.exempt_tag_count || self.listed_tags.contains(&tag)
+    }
 }
 
 /// A non-blocking, unconnected UDP socket. Errors that concern single datagrams are counted, not returned.

@@ -30,9 +30,11 @@ impl FilterState {
 }
 
 fn compile_filter(filter: &ShortPacketFilter) -> Vec<SockFilter> {
-    let ShortPacketFilter { min_length, sample_interval, first_exempt_tag, exempt_tag_count } = *filter;
+    let ShortPacketFilter { min_length, sample_interval, first_exempt_tag, exempt_tag_count, ref listed_tags } =
+        *filter;
+    assert!(listed_tags.len() <= ShortPacketFilter::MAX_LISTED_COUNT, "listed_tags has {} tags", listed_tags.len());
     // A jump that is taken accepts the packet.
-    let instructions = [
+    let mut instructions = vec![
         (BPF_LD | BPF_LEN, 0),
         (BPF_JMP | BPF_JGE, UDP_HEADER_LENGTH + min_length as u32),
         (BPF_LD | BPF_B | BPF_ABS, UDP_HEADER_LENGTH),
@@ -40,19 +42,22 @@ fn compile_filter(filter: &ShortPacketFilter) -> Vec<SockFilter> {
         (BPF_LD | BPF_ABS, (SKF_AD_OFF + SKF_AD_RANDOM).cast_unsigned()),
         (BPF_ALU | BPF_MOD, sample_interval),
         (BPF_JMP | BPF_JEQ, 0),
-        // The subtraction wraps, and moves the exempt tags to the end of the range.
         (BPF_LD | BPF_H | BPF_ABS, UDP_HEADER_LENGTH + ShortPacketFilter::TAG_INDEX as u32),
+    ];
+    instructions.extend(listed_tags.iter().map(|tag| (BPF_JMP | BPF_JEQ, u32::from(*tag))));
+    instructions.extend([
+        // The subtraction wraps, and moves the exempt tags to the end of the range.
         (BPF_ALU | BPF_SUB, u32::from(first_exempt_tag) + u32::from(exempt_tag_count)),
         (BPF_ALU | BPF_AND, u16::MAX.into()),
         (BPF_JMP | BPF_JGE, (1 << 16) - u32::from(exempt_tag_count)),
         (BPF_RET, 0),
         (BPF_RET, u32::MAX),
-    ];
+    ]);
     let create_instruction = |(index, (code, operand)): (usize, (u32, u32))| {
         let distance = if code & 7 == BPF_JMP { instructions.len() - index - 2 } else { 0 };
         SockFilter::new(code as u16, distance as u8, 0, operand)
     };
-    instructions.into_iter().enumerate().map(create_instruction).collect()
+    instructions.iter().copied().enumerate().map(create_instruction).collect()
 }
 
 impl Socket {

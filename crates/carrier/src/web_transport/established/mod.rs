@@ -32,6 +32,7 @@ pub use self::peer_ids::PeerIds;
 pub use self::send::DATAGRAM_PREFIX;
 pub use self::window::ReceiveWindow;
 use super::http::{SERVER_CONTROL_STREAM_ID, SESSION_STREAM_ID, encode_control_stream, encode_response};
+use super::shedding::Exemption;
 use crate::admission::Permit;
 use crate::frame::{HANDSHAKE_DONE, STREAM, encode_data_frame, read_varint, read_vector};
 use crate::session::IDLE_TIMEOUT;
@@ -72,6 +73,8 @@ struct ReliableFrames {
     /// The packets that have carried all of `frames`.
     packet_numbers: Vec<u64>,
     send_time: Option<Instant>,
+    /// That of the handshake, whose last frames these are. Their acknowledgement is a short packet.
+    _exemption: Option<Exemption>,
 }
 
 impl ReliableFrames {
@@ -115,6 +118,7 @@ impl Established {
         handoff: Handoff,
         [proven_address, address]: [SocketAddr; 2],
         permit: Permit,
+        exemption: Exemption,
         resources: &mut Resources,
     ) -> Self {
         let mut path = Path::new(proven_address);
@@ -136,7 +140,12 @@ impl Established {
             max_packet_length: find_parameter(&handoff.parameters, MAX_UDP_PAYLOAD_SIZE)
                 .map_or(MAX_DATAGRAM_LENGTH, |length| length.min(MAX_DATAGRAM_LENGTH)),
             max_datagram_frame_length: find_parameter(&handoff.parameters, MAX_DATAGRAM_FRAME_SIZE).unwrap_or(0),
-            reliable: ReliableFrames { frames, packet_numbers: Vec::new(), send_time: Some(now) },
+            reliable: ReliableFrames {
+                frames,
+                packet_numbers: Vec::new(),
+                send_time: Some(now),
+                _exemption: Some(exemption),
+            },
             held_datagrams: Vec::new(),
             is_closed: false,
             close_packet: None,
