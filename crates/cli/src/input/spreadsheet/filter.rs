@@ -196,13 +196,7 @@ impl<'a> RowSelector<'a> {
             let is_accepted = column.filter.values.contains(&value) != column.filter.is_negated;
             column.unused_values.remove(&value);
             if !is_accepted && column.rejected_values.len() < MAX_REPORTED_VALUE_COUNT {
-                // A row without an address may be a line of a wrapped secret.
-                let has_address = row.cells.as_slice().contains('@');
-                column.rejected_values.insert(if has_address || value.is_empty() {
-                    value
-                } else {
-                    "[redacted]".into()
-                });
+                column.rejected_values.insert(value);
             }
             column.has_accepted_row |= is_accepted;
             is_selected &= is_accepted;

@@ -115,7 +115,10 @@ pub fn parse_spreadsheet(text: &str, options: &ReadOptions<'_>) -> Result<Spread
         }
         builder.add_row(&row, header)?;
     }
-    selector.check_matches()?;
+    // The cause lists rejected cells, and one may be a line of a wrapped secret.
+    selector
+        .check_matches()
+        .map_err(|cause| if contains_secret(text) { "--where selects no row".into() } else { cause })?;
     builder.exclude_members(&unselected_names);
     Ok(Spreadsheet {
         unused_exclusions: selector.list_unused_values(true),
