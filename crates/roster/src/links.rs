@@ -302,6 +302,11 @@ impl NodeLinks {
         }
     }
 
+    /// Returns the link to `slot` while its hello has no answer. The node processes further requests after that hello.
+    pub fn get_unconfirmed_link(&self, slot: usize) -> Option<LinkId> {
+        self.connections.get(slot).filter(|connection| connection.exchange.is_none())?.link
+    }
+
     /// Sends `request` to every node that can answer it.
     pub fn broadcast_request(&self, endpoint: &mut Endpoint, request: &Request) {
         (0..self.connections.len()).for_each(|slot| self.send_request(endpoint, slot, request));

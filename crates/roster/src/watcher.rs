@@ -12,7 +12,7 @@ use blindrelay_proto::{
 };
 use blindrelay_transport::{Endpoint, Event};
 
-use crate::links::{Change, LinkEvent, NodeLinks};
+use crate::links::{Change, LinkEvent, NodeLinks, send_message};
 use crate::message::{
     Cursor, FeedRequest, Heartbeat, ProbeReply, ProbeRequest, Receipt, Refusal, Reply, Request, Revocation,
 };
@@ -130,6 +130,12 @@ impl RosterWatcher {
     /// Lets the watcher register its incarnation, which ends the channel's current publisher. Repeated calls are free.
     pub fn start_registration(&mut self, now: Now, takeover: Takeover) {
         self.registration.start(now, takeover);
+    }
+
+    /// Lets the watcher reserve a number before [`start_registration`](Self::start_registration), if `takeover` waits for
+    /// no other publisher. That ends no publisher, and saves a round trip. Repeated calls are free.
+    pub fn prepare_registration(&mut self, now: Now, takeover: Takeover) {
+        self.registration.start_early_write(now, takeover);
     }
 
     /// Keeps a pending registration from completing until the next [`start_registration`](Self::start_registration).
@@ -261,6 +267,13 @@ impl RosterWatcher {
             Some(LinkEvent::Manifests(manifests)) => self.manifests.extend(manifests),
             Some(LinkEvent::Connected(_) | LinkEvent::Reply { .. }) | None => {}
         }
+        // The registration's read follows the hello without a round trip.
+        if let Event::Connected { link } = *event
+            && self.links.get_unconfirmed_link(slot) == Some(link)
+            && !self.registration.has_taken_over()
+        {
+            send_message(endpoint, link, &self.create_probe(now.instant, None));
+        }
         self.close_if_ended(endpoint);
         true
     }
@@ -334,6 +347,13 @@ impl RosterWatcher {
         self.detect_suspension(now.instant);
         self.registration.update_state(now);
         self.links.advance(now.instant, endpoint);
+        for slot in 0..self.links.get_node_count() {
+            if let Some(link) = self.links.get_unconfirmed_link(slot)
+                && let Some(request) = self.registration.poll_early_request(slot)
+            {
+                send_message(endpoint, link, &request);
+            }
+        }
         while let Some((slot, request)) = self.registration.poll_request() {
             self.links.send_request(endpoint, slot, &request);
         }

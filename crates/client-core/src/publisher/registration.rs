@@ -96,7 +96,12 @@ impl PublisherNode {
 
     /// Registers only while a relay is ready for the stream, because a registration ends the current publisher.
     pub(super) fn update_registration(&mut self, now: Now) {
-        let Some(last_served_at) = self.ingest.last_served_at() else { return };
+        let Some(last_served_at) = self.ingest.last_served_at() else {
+            if self.connection.selector.active_links().next().is_some() && !self.has_ended() {
+                self.watcher.prepare_registration(now, self.takeover);
+            }
+            return;
+        };
         if last_served_at == now.instant && !self.has_ended() {
             self.is_registering = true;
             self.watcher.start_registration(now, self.takeover);

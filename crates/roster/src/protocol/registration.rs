@@ -3,6 +3,9 @@
 //! The write supersedes nobody, because it can arrive late, or on a minority. The takeover happens when the publisher
 //! completes the registration, for which its conditions must hold at that time. It goes live only once a majority has
 //! stored that completion: viewers refuse its predecessor for good, so that must end whatever restarts.
+//!
+//! A node acknowledges no write below its highest incarnation. So a publisher that waits for no other makes an **early**
+//! write of its Unix time, directly behind its hello. If that number is too low, the read has taken no longer.
 
 use std::time::Duration;
 
@@ -15,6 +18,8 @@ use crate::message::{Batch, BootId, MembershipHash, ProbeReply, Refusal, Request
 /// A predecessor that died while it registered can leave a higher incarnation on a minority, so a registration that
 /// meets one tries again. The limit keeps two live publishers from outbidding each other forever.
 const MAX_ATTEMPT_COUNT: u64 = 3;
+/// The nonce of an early write's request before the node has stated that it serves. [`QuorumWrite`] starts above it.
+const EARLY_NONCE: u64 = 0;
 /// A report of a vacancy counts for this long after it arrives.
 const VACANCY_VALIDITY: Duration = Duration::from_millis(300);
 /// A standby with a longer round trip would lack keys too, so it replaces only a publisher that the node no longer hears.
@@ -66,12 +71,22 @@ struct Attempt {
     /// When the conditions of the takeover last held.
     eligible_time: Instant,
     start_time: Instant,
+    /// Present if it is the early write.
+    early: Option<EarlyWrite>,
+}
+
+#[derive(Default)]
+struct EarlyWrite {
+    /// The nodes that were sent it with `EARLY_NONCE`, and those that have acknowledged that.
+    sent: SlotSet,
+    acknowledged: SlotSet,
 }
 
 impl Attempt {
     /// A reservation needs no second round, because the completion repeats its value.
-    fn is_stored(&self) -> bool {
-        self.write.has_first_round()
+    fn is_stored(&self, node_count: usize) -> bool {
+        let early_count = self.early.as_ref().map_or(0, |early| early.acknowledged.len());
+        self.write.has_first_round() || early_count >= get_majority(node_count)
     }
 }
 
@@ -170,7 +185,26 @@ impl Registration {
     /// Allows the registration to write.
     pub fn start(&mut self, now: Now, takeover: Takeover) {
         self.takeover = Some(takeover);
+        self.start_early_write(now, takeover);
         self.update_attempt(now);
+    }
+
+    /// Starts the early write, unless `takeover` may wait for another publisher or a node has reported an incarnation.
+    pub fn start_early_write(&mut self, now: Now, takeover: Takeover) {
+        let is_first = self.state == RegistrationState::Pending && self.write_count == 0;
+        if is_first && takeover == Takeover::Immediate && !self.is_test_data && self.highest.is_none() {
+            self.start_attempt(now);
+            self.attempt.iter_mut().for_each(|attempt| attempt.early = Some(EarlyWrite::default()));
+        }
+    }
+
+    /// Returns the early write once for the node in `slot`. A node that does not serve yet discards it, so
+    /// [`poll_request`](Self::poll_request) repeats it.
+    pub fn poll_early_request(&mut self, slot: usize) -> Option<Request> {
+        let Attempt { early, batch, .. } = self.attempt.as_mut()?;
+        early.as_mut().filter(|early| !early.sent.contains(slot))?.sent.set(slot, true);
+        let tag = WriteTag { operation: self.write_count, nonce: EARLY_NONCE };
+        Some(Request::Write { tag, batch: Box::new(batch.clone()) })
     }
 
     /// Keeps a pending registration from completing until the next [`start`](Self::start).
@@ -294,14 +328,14 @@ impl Registration {
 
     /// Returns whether a write that began before `time` still lacks a majority, as when their disks fail.
     pub fn has_pending_write_since(&self, time: Instant) -> bool {
-        self.attempt.as_ref().is_some_and(|attempt| !attempt.is_stored() && attempt.start_time < time)
+        self.attempt.as_ref().is_some_and(|attempt| !attempt.is_stored(self.node_count) && attempt.start_time < time)
     }
 
     /// Returns whether the reservation is stored, but a node's latest reply is from before it.
     pub fn needs_probe(&self) -> bool {
         self.attempt.as_ref().is_some_and(|attempt| {
             !self.has_taken_over()
-                && attempt.is_stored()
+                && attempt.is_stored(self.node_count)
                 && self.reported_incarnations.iter().any(|reported| *reported < Some(attempt.incarnation))
         })
     }
@@ -325,8 +359,8 @@ impl Registration {
         {
             self.start_write(now.instant, renumbered, Update::Incarnation);
         }
-        if self.attempt.take_if(|attempt| Some(attempt.incarnation) < self.highest).is_some() {
-            self.conflict_count += 1;
+        if let Some(attempt) = self.attempt.take_if(|attempt| Some(attempt.incarnation) < self.highest) {
+            self.conflict_count += u64::from(attempt.early.is_none());
         }
         let is_immediate = self.is_immediate();
         let is_eligible =
@@ -335,13 +369,13 @@ impl Registration {
             if let Some(attempt) =
                 self.attempt.take_if(|attempt| now.instant >= attempt.eligible_time + WITHDRAWAL_TIMEOUT)
             {
-                self.withdrawn = attempt.is_stored().then_some(attempt.incarnation);
+                self.withdrawn = attempt.is_stored(self.node_count).then_some(attempt.incarnation);
             }
             return;
         }
         let can_complete = is_immediate || self.is_vacant(now.instant, self.get_incarnation());
         match &mut self.attempt {
-            Some(attempt) if attempt.is_stored() && can_complete => {
+            Some(attempt) if attempt.is_stored(self.node_count) && can_complete => {
                 let incarnation = attempt.incarnation;
                 self.state = RegistrationState::Completing;
                 self.start_completion(now.instant, incarnation);
@@ -377,13 +411,16 @@ impl Registration {
         let update = create_update(incarnation);
         let batch = self.signer.sign(Batch { membership: self.membership, channel: self.channel, update });
         let write = QuorumWrite::new(self.node_count);
-        self.attempt = Some(Attempt { incarnation, batch, write, eligible_time: now, start_time: now });
+        self.attempt = Some(Attempt { incarnation, batch, write, eligible_time: now, start_time: now, early: None });
         self.write_count += 1;
         self.written_number = incarnation.number;
     }
 
     pub fn handle_acknowledgement(&mut self, now: Now, slot: usize, tag: WriteTag, result: Result<BootId, Refusal>) {
         let Some(attempt) = self.attempt.as_mut().filter(|_| tag.operation == self.write_count) else { return };
+        if let Some(early) = attempt.early.as_mut().filter(|_| tag.nonce == EARLY_NONCE) {
+            early.acknowledged.set(slot, result.is_ok());
+        }
         match attempt.write.handle_acknowledgement(slot, tag.nonce, result) {
             Some(Ok(())) if self.state == RegistrationState::Completing => {
                 let incarnation = attempt.incarnation;

@@ -223,3 +223,29 @@ fn successor_waits_for_the_end_of_a_silent_publisher_or_for_its_number() {
     cluster.publishers[successor].node_mut().takeover = Takeover::AfterEnd { predecessor_number };
     cluster.wait_until(|cluster| cluster.publishers[successor].node().incarnation.is_some());
 }
+
+/// They are the link's handshake, the hello with the reservation, and the two rounds of the completion.
+#[test]
+fn restarted_publisher_registers_in_four_round_trips() {
+    let mut cluster = start_broadcast();
+    let successor = cluster.add_publisher();
+    for direction in [Direction::Inbound, Direction::Outbound] {
+        cluster.publishers[successor].set_default(direction, LinkProfile { rtt_ms: 100.0, ..LinkProfile::default() });
+    }
+    let duration = cluster.wait_until(|cluster| has_view(cluster, successor));
+    assert!(duration < Duration::from_millis(450), "{duration:?}");
+    assert!(cluster.publishers[successor].node().incarnation > cluster.publishers[0].node().incarnation);
+}
+
+#[test]
+fn early_write_below_the_highest_incarnation_does_not_register() {
+    let mut cluster = start_broadcast();
+    // Each number exceeds the previous one, and so overtakes the clock.
+    for _ in 0..6 {
+        let successor = cluster.add_publisher();
+        cluster.wait_until(|cluster| has_view(cluster, successor));
+        let [previous, own] = [successor - 1, successor].map(|it| cluster.publishers[it].node().incarnation.unwrap());
+        assert!(own.number > previous.number, "{own:?} after {previous:?}");
+    }
+    assert!(cluster.publishers[6].node().incarnation.unwrap().number > cluster.now.wall.0 + 1);
+}
