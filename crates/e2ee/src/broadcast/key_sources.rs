@@ -13,6 +13,7 @@ use std::time::Duration;
 use blindrelay_proto::distribution::{Distribution, Health, HealthSet, PublisherOutage, ShareLabel};
 use blindrelay_proto::key_update::KeySlice;
 use blindrelay_proto::time::{MAX_CLOCK_RATE, MIN_CLOCK_RATE};
+use blindrelay_proto::timeouts::MAX_ROUND_TRIP;
 use blindrelay_proto::{Bundle, Delegated, DistributorId, Instant, KeyCursor, Now, StreamHeader, Trust};
 
 use super::context::{Context, KeyStreamRequest};
@@ -27,8 +28,9 @@ use crate::wrap::SecretKey;
 /// The second source is opened after this much time with bundles and without a new generation. A generation comes every
 /// 500 ms, and the last one lasts for about 2.3 s.
 const SOURCE_TIMEOUT: Duration = Duration::from_millis(1200);
-/// The timeout grows by this much with each further open source, until one delivers.
-const SOURCE_TIMEOUT_INCREMENT: Duration = Duration::from_millis(600);
+/// An alternative gets this long for its header, and again for its reply. Each takes one round trip, and a distributor that
+/// needs longer reports its queue. So the embedded one opens about 3 s after the last generation, which lasts 1 to 2.3 s.
+const ALTERNATIVE_TIMEOUT: Duration = MAX_ROUND_TRIP.saturating_add(Duration::from_millis(300));
 /// The timeout while the only alternatives to a late source are late too. One that is not silent stores a generation sooner than this.
 const LATE_SOURCE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A longer time between two bundles is a fault of the relay or the publisher, and counts only this much.
@@ -97,7 +99,7 @@ pub struct KeySources {
     fallback_end: Instant,
     /// The followed incarnation of the publisher, and the newest generation that a source has delivered of it.
     newest: Option<ShareLabel>,
-    /// For how long bundles have arrived since that delivery, or since the last source was opened.
+    /// For how long bundles have arrived since that delivery, since the last source was opened, or since its header.
     wait: Duration,
     last_bundle_at: Option<Instant>,
     next_hint_time: Instant,
@@ -228,10 +230,14 @@ impl KeySources {
     pub fn handle_announcement(&mut self, now: Instant, signed: &Delegated<StreamHeader>, context: &mut Context) {
         let (header, id) =
             (signed.get_unverified(), DistributorId::for_key(&signed.credential.get_unverified().identity.signing));
+        let open_count = self.sources.len();
         let Some((rank, source)) = self.sources.iter_mut().enumerate().find(|(_, source)| source.id == id) else {
             return;
         };
         source.is_stalled = false;
+        if self.is_searching && rank > 0 && rank + 1 == open_count && source.incarnation.is_none() {
+            self.wait = Duration::ZERO;
+        }
         if source
             .incarnation
             .as_deref()
@@ -299,9 +305,9 @@ impl KeySources {
         let has_failed = (self.is_searching && !is_delay_shared && (last.is_skipped || is_stalled))
             || is_lagging
             || (0..self.sources.len()).all(|rank| self.get_health(rank) == Health::Silent);
-        let timeout = match (is_delay_shared, self.is_searching) {
+        let timeout = match (is_delay_shared, self.is_searching && !better.is_empty()) {
             (true, _) => LATE_SOURCE_TIMEOUT,
-            (false, true) => SOURCE_TIMEOUT + SOURCE_TIMEOUT_INCREMENT * better.len() as u32,
+            (false, true) => ALTERNATIVE_TIMEOUT,
             (false, false) => SOURCE_TIMEOUT,
         };
         if has_failed || (self.wait >= timeout && !self.is_waiting_in_queue(now)) {
