@@ -78,12 +78,17 @@ impl NonceTree {
         self.root
     }
 
+    /// Returns the nonce at `leaf_index`, which must be below the number of nonces.
+    pub fn get_leaf(&self, leaf_index: usize) -> ClockNonce {
+        self.levels.first().map_or(self.root, |leaves| leaves[leaf_index])
+    }
+
     /// Derives the proof for the leaf at `leaf_index` from `root_proof`, which answers the root.
     pub fn derive_proof(&self, leaf_index: usize, root_proof: &ClockProof) -> ClockProof {
         let siblings =
             self.levels.iter().enumerate().filter_map(|(height, level)| level.get((leaf_index >> height) ^ 1));
         ClockProof {
-            nonce: self.levels.first().map_or(self.root, |leaves| leaves[leaf_index]),
+            nonce: self.get_leaf(leaf_index),
             path: siblings.chain(&root_proof.path).copied().collect(),
             ..*root_proof
         }

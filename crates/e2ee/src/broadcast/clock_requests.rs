@@ -32,6 +32,11 @@ pub struct ClockRequests {
 }
 
 impl ClockRequests {
+    /// Returns the requests of the next incarnation, whose publisher may answer the unanswered nonces of this one.
+    pub fn create_successor(&self) -> Self {
+        Self { nonces: self.nonces.clone(), ..Self::default() }
+    }
+
     /// Returns whether the publisher is known to answer requests.
     pub fn has_proof(&self) -> bool {
         self.has_proof

@@ -226,11 +226,12 @@ impl BroadcastReceiver {
         }
         // The wall clock orders the handshakes of different runs. It has no effect below the ticket's cap.
         self.context.attempt = self.context.attempt.max(now.wall.0.saturating_mul(ATTEMPTS_PER_SECOND));
+        let clock_requests = self.get_newest().map(|(it, _)| it.clock_requests.create_successor()).unwrap_or_default();
         let replaced = self.announced.take();
         self.finish_subscription(replaced);
         let is_successor = self.highest_adopted.is_some()
             || self.context.initial_position.is_some_and(|position| position.incarnation < header.incarnation);
-        self.announced = Some(Box::new(Subscription::new(signed.clone(), is_successor)));
+        self.announced = Some(Box::new(Subscription::new(signed.clone(), is_successor, clock_requests)));
         self.sources.follow_incarnation(now.instant, header, &mut self.context);
         self.advance(now);
         Ok(Announcement::New)
@@ -377,11 +378,17 @@ impl BroadcastReceiver {
 
     /// Processes a key stream's `heartbeat`, which explains why a hello has no reply yet, or why no bundle arrives.
     /// Returns a stated outage of the followed incarnation, and until when that is known to have lasted.
+    ///
+    /// Each such statement causes a clock request. The relay passes the newest to the next incarnation, so that its proof
+    /// needs no round trip to the viewer.
     pub fn handle_key_stream_heartbeat(&mut self, now: Now, heartbeat: &[u8]) -> Option<(PublisherOutage, Instant)> {
         // A viewer that joined during the outage does not know when the last share was offered.
         let number = self.get_newest_key().filter(|_| self.announced.is_none()).map(|key| key.incarnation);
-        (self.sources.handle_heartbeat(now.instant, heartbeat, &self.context))
-            .filter(|(outage, _)| Some(outage.last_share.incarnation) == number)
+        let (outage, time) = (self.sources.handle_heartbeat(now.instant, heartbeat, &self.context))
+            .filter(|(outage, _)| Some(outage.last_share.incarnation) == number)?;
+        let (subscription, context) = self.get_newest()?;
+        context.clock_request = Some(subscription.clock_requests.create_nonce(now.instant, &mut context.entropy));
+        Some((outage, time))
     }
 
     /// Returns the nonce of the next clock request for the relay.

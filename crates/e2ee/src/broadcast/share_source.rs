@@ -102,6 +102,10 @@ impl ShareSource {
         auditor.log_secret(SecretName::Channel, self.channel_secret.as_bytes());
         auditor.log_epoch(&epoch);
         schedule.push_shared_generation(now.instant, epoch);
+        // The embedded distributor has no member yet, so each of its grants has the first generation without any update.
+        if self.generation == 1 {
+            schedule.mark_usable(self.generation);
+        }
         let offer = Offer { label, share, age_ms: 0, first_generation: schedule.find_first_generation(now.instant) };
         // An eviction freezes the generation, so in this process no later view is needed.
         self.embedded.insert_offer(now.instant, Offer { share: secret, ..offer }, view_time);

@@ -63,7 +63,7 @@ pub struct Subscription {
     pub signed_header: Delegated<StreamHeader>,
     /// The session with the embedded distributor, while the viewer uses that.
     session: Option<Box<Session>>,
-    clock_requests: ClockRequests,
+    pub clock_requests: ClockRequests,
     /// The send time of a clock request and the timestamp of its proof, if that has arrived before any key.
     early_proof: Option<(Instant, u64)>,
     /// Whether clock requests have long had no proof, and there is no session for a challenge.
@@ -81,13 +81,13 @@ pub struct Subscription {
 impl Subscription {
     /// `signed_header` must have been verified. `is_successor` states that the viewer followed an earlier incarnation,
     /// so that frames before its first one count as missing.
-    pub fn new(signed_header: Delegated<StreamHeader>, is_successor: bool) -> Self {
+    pub fn new(signed_header: Delegated<StreamHeader>, is_successor: bool, clock_requests: ClockRequests) -> Self {
         let header = signed_header.get_unverified().clone();
         Self {
             header,
             signed_header,
             session: None,
-            clock_requests: ClockRequests::default(),
+            clock_requests,
             early_proof: None,
             lacks_proof: false,
             reader: None,

@@ -29,6 +29,8 @@ struct Origin<S> {
     updates: Vec<KeyUpdate>,
     clearance: Clearance,
     is_running: bool,
+    /// From when an external distributor's key stream, and its replies, reach the viewers.
+    reachable_from_ms: u64,
     has_roster: bool,
     /// How much older the roster view of an external distributor is.
     view_delay_ms: u64,
@@ -45,6 +47,7 @@ impl<S: StreamOrigin> Origin<S> {
             updates: Vec::new(),
             clearance: Clearance::Exclusive,
             is_running: true,
+            reachable_from_ms: 0,
             has_roster: true,
             view_delay_ms: 0,
             stores_updates: true,
@@ -239,7 +242,8 @@ impl Cluster {
         let (now, route) = (get_now(self.time_ms), Route(vec![index as u64]));
         let Viewer { receiver, frame_times, refusal, next_bundle_index } = &mut self.viewers[index];
         self.publisher.serve_viewer(now, receiver, receiver.key_cursor());
-        for (id, distributor) in self.distributors.iter().filter(|(_, distributor)| distributor.is_running) {
+        let is_reachable = |it: &Origin<_>| it.is_running && self.time_ms >= it.reachable_from_ms;
+        for (id, distributor) in self.distributors.iter().filter(|(_, distributor)| is_reachable(distributor)) {
             let stream = receiver.iterate_key_streams().find(|(other, _)| other == id);
             if let Some((_, cursor)) = stream {
                 distributor.serve_viewer(now, receiver, cursor);
@@ -260,7 +264,7 @@ impl Cluster {
         }
         while let Some((id, request)) = receiver.poll_key_stream_request() {
             self.follow_requests.extend((request == KeyStreamRequest::Follow(None)).then_some(id));
-            let distributor = self.distributors.iter_mut().find(|(other, it)| *other == id && it.is_running);
+            let distributor = self.distributors.iter_mut().find(|(other, it)| *other == id && is_reachable(it));
             if let (Some((_, distributor)), KeyStreamRequest::Signal(signal)) = (distributor, request) {
                 distributor.sender.distributor.handle_signal(now, route.clone(), &signal);
             }
@@ -299,6 +303,44 @@ fn session_outlasts_a_restart_of_the_publisher_and_needs_only_its_clock_proof() 
     cluster.assert_gapless(0);
     assert_eq!(cluster.distributors[0].1.sender.distributor.get_stats().admission_count, 1);
     assert_eq!(cluster.count_sessions(), [1, 0, 0]);
+}
+
+#[test]
+fn successor_may_answer_a_clock_request_from_the_outage() {
+    let mut cluster = Cluster::new(1);
+    cluster.join_viewer();
+    (cluster.time_ms, cluster.sends_proofs) = (cluster.time_ms + 1000, false);
+    let (now, distributor) = (get_now(cluster.time_ms), &mut cluster.distributors[0].1.sender);
+    distributor.set_roster_silence(Some(false));
+    let receiver = &mut cluster.viewers[0].receiver;
+    assert!(receiver.handle_key_stream_heartbeat(now, &distributor.finish_bundle(now)).is_some());
+    let nonce = receiver.poll_clock_request().unwrap();
+    let predecessor_proof = cluster.publisher.sender.sign_clock_proof(now, nonce);
+    cluster.restart_publisher();
+    cluster.run(200);
+    let now = get_now(cluster.time_ms);
+    // The predecessor's proof must not anchor the successor's frames.
+    cluster.viewers[0].receiver.handle_clock_proof(now, &predecessor_proof);
+    cluster.run(STEP_MS);
+    assert_eq!(cluster.viewers[0].frame_times.last(), Some(&102_000));
+    let now = get_now(cluster.time_ms);
+    cluster.viewers[0].receiver.handle_clock_proof(now, &cluster.publisher.sender.sign_clock_proof(now, nonce));
+    cluster.run(STEP_MS);
+    cluster.assert_gapless(0);
+}
+
+#[test]
+fn restarted_publisher_seals_before_any_distributor_has_stored_its_first_share() {
+    let mut cluster = Cluster::new(1);
+    cluster.join_viewer();
+    cluster.restart_publisher();
+    (cluster.publisher.stores_updates, cluster.distributors[0].1.is_running) = (false, false);
+    cluster.run(STEP_MS);
+    assert_eq!(cluster.frame_times.last(), Some(&cluster.time_ms));
+    cluster.publisher.stores_updates = true;
+    cluster.run(4000);
+    cluster.assert_gapless(0);
+    assert_eq!(cluster.count_sessions(), [1, 1]);
 }
 
 #[test]
@@ -388,6 +430,42 @@ fn viewer_fails_over_down_to_the_embedded_distributor_and_returns_without_a_gap(
     cluster.run(14_000);
     assert_eq!(cluster.count_sessions(), [1, 0, 0]);
     cluster.assert_gapless(0);
+}
+
+/// The publisher gets the distributors' reports, so its heartbeats call all of them on time, and its keys do not wait.
+#[test]
+fn viewer_passes_three_unreachable_distributors_with_a_pause_of_under_3_s() {
+    for (unreachable_count, expected_counts, max_pause_ms) in
+        [(1, [1, 1, 0, 0], 500), (2, [1, 0, 1, 0], 1500), (3, [1, 0, 0, 1], 2500)]
+    {
+        let mut cluster = Cluster::new(3);
+        cluster.join_viewer();
+        cluster.distributors[..unreachable_count].iter_mut().for_each(|(_, it)| it.reachable_from_ms = u64::MAX);
+        for _ in 0..8000 / STEP_MS {
+            cluster.run(STEP_MS);
+            let pause_ms = cluster.time_ms - cluster.viewers[0].frame_times.last().unwrap();
+            assert!(pause_ms <= max_pause_ms, "unreachable_count = {unreachable_count}, pause_ms = {pause_ms}");
+        }
+        assert_eq!(cluster.count_sessions(), expected_counts);
+        cluster.assert_gapless(0);
+    }
+}
+
+/// The header and the reply each take 700 ms, which exceeds the longest round trip of P5.
+#[test]
+fn distant_viewer_asks_no_third_distributor_while_the_second_answers() {
+    let mut cluster = Cluster::new(3);
+    cluster.join_viewer();
+    cluster.distributors[..2].iter_mut().for_each(|(_, it)| it.reachable_from_ms = u64::MAX);
+    while !cluster.follow_requests.contains(&cluster.distributors[1].0) {
+        cluster.run(STEP_MS);
+    }
+    (cluster.distributors[1].1.reachable_from_ms, cluster.distributors[1].1.clearance) =
+        (cluster.time_ms + 700, Clearance::Pending);
+    cluster.run(1400);
+    cluster.distributors[1].1.clearance = Clearance::Exclusive;
+    cluster.run(3000);
+    assert_eq!(cluster.count_sessions(), [1, 1, 0, 0]);
 }
 
 #[test]

@@ -20,6 +20,10 @@ const PUBLISHER_INTERVAL: Duration = Duration::from_millis(500);
 /// The same two for a publisher with external distributors, whose viewers play only after a proof.
 const JOIN_RELAY_INTERVAL: Duration = Duration::from_millis(20);
 const JOIN_PUBLISHER_INTERVAL: Duration = Duration::from_millis(40);
+/// Those are divided by this during the first `RESTART_DURATION` of an incarnation, whose whole audience waits for a proof.
+/// That takes 20 of the 100 requests that a publisher answers in a burst.
+const RESTART_INTERVAL_DIVISOR: u32 = 8;
+const RESTART_DURATION: Duration = Duration::from_millis(100);
 /// The most nonces of another relay in one batch. A viewer has one. Newer nonces replace the oldest.
 const MAX_RELAY_NONCE_COUNT: usize = 8;
 /// A batch waits this long for its proof. With the intervals, that bounds the number of batches.
@@ -50,6 +54,8 @@ pub struct ClockBatches {
     /// Oldest first.
     sent_batches: VecDeque<SentBatch>,
     next_send_time: Instant,
+    /// The end of `RESTART_DURATION`.
+    restart_end: Instant,
 }
 
 impl ClockBatches {
@@ -76,6 +82,19 @@ impl Broadcast {
             context.count_drop("clock_request_replaced");
         }
         nonces.push_back(nonce);
+    }
+
+    /// Queues each viewer's newest unanswered nonce for a new incarnation. Other relays do the same for their viewers.
+    pub(super) fn requeue_clock_requests(&mut self, now: Instant) {
+        let batches = &mut self.clock_batches;
+        (batches.next_send_time, batches.restart_end) = (now, now + RESTART_DURATION);
+        for SentBatch { tree, links, .. } in batches.sent_batches.drain(..).rev() {
+            for (leaf_index, link) in links.into_iter().enumerate() {
+                if let Some(link) = link.filter(|link| self.audience.contains(*link)) {
+                    batches.queued_nonces.entry(link).or_insert_with(|| [tree.get_leaf(leaf_index)].into());
+                }
+            }
+        }
     }
 
     /// Answers every request of the batch whose root `proof` answers.
@@ -129,7 +148,8 @@ impl Broadcast {
             (Some(_), Some(PeerRole::Publisher)) => JOIN_PUBLISHER_INTERVAL,
             (Some(_), _) => JOIN_RELAY_INTERVAL,
         };
-        self.clock_batches.next_send_time = now + interval;
+        let divisor = if now < self.clock_batches.restart_end { RESTART_INTERVAL_DIVISOR } else { 1 };
+        self.clock_batches.next_send_time = now + interval / divisor;
         let remaining_repeat_count = if has_viewer && distribution.is_some() { MAX_REPEAT_COUNT } else { 0 };
         self.clock_batches.sent_batches.push_back(SentBatch { tree, links, sent_at: now, remaining_repeat_count });
         self.clock_batches.get_send_time()

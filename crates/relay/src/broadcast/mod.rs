@@ -401,6 +401,7 @@ impl Broadcast {
             if signed.get_unverified().get_distribution().is_some() {
                 let interval = Duration::from_secs_f64(self.audience.len() as f64 / MAX_RESTART_BATCH_RATE);
                 context.endpoint.raise_send_interval(interval.min(MAX_SEND_INTERVAL));
+                self.requeue_clock_requests(context.now.instant);
             }
             let content = self.content.insert(Content::new(signed));
             self.audience.send_to_all(context.endpoint, &content.create_announcement());

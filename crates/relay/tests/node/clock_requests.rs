@@ -36,6 +36,24 @@ fn lost_clock_request_is_repeated_twice_and_answered_once() {
 }
 
 #[test]
+fn new_incarnation_gets_the_newest_unanswered_request_of_a_viewer() {
+    let mut network = Network::new();
+    let kind = create_distributed_kind();
+    network.connect_publisher_of_kind(kind.clone());
+    let viewer = network.connect_viewer();
+    for nonce in [[6; 32], [7; 32]] {
+        network.send_message(viewer, &Message::ClockRequest(nonce));
+        network.run_for(600);
+    }
+    let signer = network.issue_signer(Role::Publisher(CHANNEL));
+    let successor = network.connect(CHANNEL, Admission::Credential(signer.credential.clone()), &signer.identity);
+    let header = StreamHeader::new(CHANNEL, 2, signer.identity.public(), kind);
+    network.send_message(successor, &Message::Announce(Box::new(signer.sign(header))));
+    let requests = network.find_messages(successor).filter(|message| matches!(message, Message::ClockRequest(_)));
+    assert_eq!(Vec::from_iter(requests), [&Message::ClockRequest([7; 32])]);
+}
+
+#[test]
 fn new_incarnation_raises_the_send_interval_before_its_audience_requests_proofs() {
     let mut network = Network::with_viewer_limit(200);
     (0..200).for_each(|_| _ = network.connect_viewer());
