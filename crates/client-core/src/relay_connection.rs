@@ -85,8 +85,8 @@ pub struct RelayConnection {
     last_served: Option<Instant>,
     viewer_id: Option<ViewerId>,
     last_refusal: Option<(RelayFault, Instant)>,
-    /// The announcement that the greeting of the newest link has implied.
-    pending_event: Option<ConnectionEvent>,
+    /// The newest link, while its greeting may imply further announcements.
+    greeted_link: Option<LinkId>,
 }
 
 impl RelayConnection {
@@ -109,7 +109,7 @@ impl RelayConnection {
             last_served: None,
             last_refusal: None,
             viewer_id,
-            pending_event: None,
+            greeted_link: None,
         }
     }
 
@@ -254,8 +254,11 @@ impl RelayConnection {
     }
 
     pub fn poll_event(&mut self, now: Now) -> Option<ConnectionEvent> {
-        if self.pending_event.is_some() {
-            return self.pending_event.take();
+        if let Some(link) = self.greeted_link.take()
+            && let Some(header) = self.selector.take_header(link)
+        {
+            self.greeted_link = Some(link);
+            return Some(ConnectionEvent::Message(link, Message::Announce(header)));
         }
         if std::mem::take(&mut self.has_merged_trust) || self.advance_manifest_fetcher(now) {
             return Some(ConnectionEvent::ManifestChanged);
@@ -272,8 +275,7 @@ impl RelayConnection {
                         let hello = Hello { resumption, viewer_id: self.viewer_id, ..hello };
                         self.endpoint.send(link, &Message::Hello(Box::new(hello)));
                     }
-                    let header = self.selector.take_header(link);
-                    self.pending_event = header.map(|header| ConnectionEvent::Message(link, Message::Announce(header)));
+                    self.greeted_link = Some(link);
                     return Some(ConnectionEvent::Activated(link));
                 }
                 Some(SelectorEvent::Released(link)) => {

@@ -96,7 +96,7 @@ fn stall_of_one_relay_needs_the_confirmation_of_another() {
         let has_stalled = (0..50).any(|step| {
             if let (Some(link), Some(key)) = (probe.link, probe.probed_key) {
                 let supply = if key.0[0] <= stalled_count { Supply::Stalled } else { Supply::Complete };
-                let payload = blindrelay_proto::codec::encode(&Greeting { supply, ..Greeting::default() }).into();
+                let payload = Greeting { supply, ..Greeting::default() }.encode().into();
                 probe.handle_event(&Event::Datagram { link, payload });
             }
             let (now, candidates) = (Instant::from_micros(step * 100_000), (1..=relay_count).map(create_candidate));

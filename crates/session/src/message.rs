@@ -11,7 +11,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use strum::EnumCount;
 
-use blindrelay_transport::{Endpoint, Flow, LinkId, ResumptionGrant, ResumptionProof, ResumptionTarget};
+use blindrelay_transport::{
+    Endpoint, Flow, LinkId, MAX_EXTENDED_ANSWER_LENGTH, ResumptionGrant, ResumptionProof, ResumptionTarget,
+};
 
 use crate::RenditionRequest;
 use crate::audience_summary::AudienceSummary;
@@ -210,9 +212,30 @@ pub struct JoinMessage {
     pub(crate) suffix: Bytes,
 }
 
+/// The request of a link handshake for a [`Greeting`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct GreetingRequest {
+    /// The broadcast.
+    pub stream: StreamId,
+    /// The key distributor that a joiner expects to use.
+    pub distributor: Option<DistributorId>,
+}
+
+impl GreetingRequest {
+    /// Encodes the request.
+    pub fn encode(&self) -> Vec<u8> {
+        self.stream.0.into_iter().chain(self.distributor.into_iter().flat_map(|id| id.0)).collect()
+    }
+
+    /// Returns the request at the start of `bytes`, unless they are shorter than a stream ID.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let (stream, extension) = bytes.split_first_chunk()?;
+        Some(Self { stream: StreamId(*stream), distributor: extension.first_chunk().copied().map(DistributorId) })
+    }
+}
+
 /// A worker's answer to a link handshake that names a broadcast. The initiator is still anonymous.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "EncodedGreeting", into = "EncodedGreeting")]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Greeting {
     /// How the broadcast arrives at the worker.
     pub supply: Supply,
@@ -222,9 +245,9 @@ pub struct Greeting {
     pub has_ended: bool,
     /// With [`Supply::Stalled`], the interval between a viewer's handshakes that leaves the worker time for its audience.
     pub poll_interval_ms: u16,
+    /// The header of the requested distributor's key stream, so that the hello for that needs no round trip either.
+    pub key_stream_header: Option<Box<Delegated<StreamHeader>>>,
 }
-
-type EncodedGreeting = (EncodedSupply, Option<Box<Delegated<StreamHeader>>>);
 
 #[derive(Serialize, Deserialize)]
 enum EncodedSupply {
@@ -234,35 +257,37 @@ enum EncodedSupply {
     Ended { poll_interval_ms: u16 },
 }
 
-impl From<Greeting> for EncodedGreeting {
-    fn from(greeting: Greeting) -> Self {
-        let poll_interval_ms = greeting.poll_interval_ms;
-        let supply = match greeting.supply {
+impl Greeting {
+    /// Encodes the greeting, without `key_stream_header` if a response has no room for that.
+    pub fn encode(&self) -> Vec<u8> {
+        let poll_interval_ms = self.poll_interval_ms;
+        let supply = match self.supply {
             Supply::Complete => EncodedSupply::Complete,
             Supply::Incomplete => EncodedSupply::Incomplete,
-            Supply::Stalled if greeting.has_ended => EncodedSupply::Ended { poll_interval_ms },
+            Supply::Stalled if self.has_ended => EncodedSupply::Ended { poll_interval_ms },
             Supply::Stalled => EncodedSupply::Stalled { poll_interval_ms },
         };
-        (supply, greeting.header)
+        let mut bytes = codec::encode(&(supply, &self.header));
+        let extension = self.key_stream_header.as_ref().map(|header| codec::encode(&Some(header))).unwrap_or_default();
+        if bytes.len() + extension.len() <= MAX_EXTENDED_ANSWER_LENGTH {
+            bytes.extend(extension);
+        }
+        bytes
     }
-}
 
-impl From<EncodedGreeting> for Greeting {
-    fn from((encoded_supply, header): EncodedGreeting) -> Self {
+    /// Returns the greeting at the start of `payload`, or the default if that is malformed.
+    pub fn decode(payload: &[u8]) -> Self {
+        let Ok(((encoded_supply, header), later_fields)) = codec::decode_prefix(payload) else {
+            return Self::default();
+        };
         let (supply, has_ended, poll_interval_ms) = match encoded_supply {
             EncodedSupply::Complete => (Supply::Complete, false, 0),
             EncodedSupply::Incomplete => (Supply::Incomplete, false, 0),
             EncodedSupply::Stalled { poll_interval_ms } => (Supply::Stalled, false, poll_interval_ms),
             EncodedSupply::Ended { poll_interval_ms } => (Supply::Stalled, true, poll_interval_ms),
         };
-        Self { supply, header, has_ended, poll_interval_ms }
-    }
-}
-
-impl Greeting {
-    /// Returns the greeting at the start of `payload`, or the default if that is malformed.
-    pub fn decode(payload: &[u8]) -> Self {
-        codec::decode_prefix(payload).map(|(greeting, _later_fields)| greeting).unwrap_or_default()
+        let (key_stream_header, _) = codec::decode_prefix(later_fields).unwrap_or_default();
+        Self { supply, header, has_ended, poll_interval_ms, key_stream_header }
     }
 
     /// Returns whether the worker states that it holds the final bundle of `incarnation`.
@@ -480,5 +505,5 @@ fn tags_and_fields_of_a_later_release_are_ignored() {
     assert_eq!(endpoint.decode_message(&[100, 7, 8]), None);
     assert_eq!(endpoint.counters().get("unknown_message"), 1);
     let greeting = Greeting { supply: Supply::Stalled, poll_interval_ms: 700, ..Greeting::default() };
-    assert_eq!(Greeting::decode(&codec::encode(&(&greeting, 7))), greeting);
+    assert_eq!(Greeting::decode(&[greeting.encode(), vec![7]].concat()), greeting);
 }

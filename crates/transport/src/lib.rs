@@ -22,7 +22,7 @@ pub use congestion::{EgressDemands, MediaDemand, SendPolicy, VideoLimit, ViewerR
 pub use endpoint::{Endpoint, Event, LinkId};
 pub use features::Features;
 pub use flow::{Batch, BatchShape, Flow};
-pub use handshake::{MAX_ANSWER_LENGTH, RefusalHint, RetryPolicy, is_viewer_initiation};
+pub use handshake::{MAX_ANSWER_LENGTH, MAX_EXTENDED_ANSWER_LENGTH, RefusalHint, RetryPolicy, is_viewer_initiation};
 pub use link::{BulkProgress, LinkStatus, MediaStatus, PacketCounts};
 pub use packet::{LONG_DATAGRAM_LENGTH, get_steering};
 pub use rate_limit::RateLimit;

@@ -145,6 +145,7 @@ impl ViewerNode {
         viewer.connection.selector.stream = Some(stream);
         viewer.connection.selector.trial_rate = Some(INITIAL_TRIAL_RATE);
         viewer.select_relays(&bootstrap);
+        viewer.predict_distributor(&viewer.connection.trust.clone());
         if now.wall >= expiry {
             viewer.end(ViewerEnd::Expired);
         }
@@ -204,6 +205,12 @@ impl ViewerNode {
     pub fn require_gateways(&mut self) {
         self.needs_gateway = true;
         self.connection.selector.has_costly_handshakes = true;
+    }
+
+    /// Asks relays for the header of the key distributor that `trust` makes the best, which saves the join a round trip.
+    /// `trust` has no other effect, so it may be outdated. Call it before the first `advance`.
+    pub fn predict_distributor(&mut self, trust: &Trust) {
+        self.connection.selector.distributor = self.receiver.find_best_distributor(trust);
     }
 
     /// Returns whether a tunnel to the relay at `address` would lead back into the viewer's zone.
@@ -372,6 +379,7 @@ impl ViewerNode {
         if !self.receiver.lacks_answer() && (lacked_answer || has_new_key) {
             self.relay_monitor.record_key(link, &mut self.connection);
             if previous_key.is_none() {
+                self.connection.selector.distributor = None;
                 self.connection.selector.restart_stall_timeout(now.instant, link);
             }
         }

@@ -226,6 +226,11 @@ impl KeySources {
         std::mem::take(self).sources.into_iter().for_each(|source| source.close(now, context));
     }
 
+    /// Returns whether `signed` is the header of an open key stream.
+    pub fn has_header(&self, signed: &Delegated<StreamHeader>) -> bool {
+        self.sources.iter().filter_map(|source| source.incarnation.as_deref()).any(|(known, _)| known == signed)
+    }
+
     /// Starts a handshake if the verified header `signed` announces a higher incarnation of an open key stream.
     pub fn handle_announcement(&mut self, now: Instant, signed: &Delegated<StreamHeader>, context: &mut Context) {
         let (header, id) =

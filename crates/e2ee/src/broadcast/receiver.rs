@@ -5,7 +5,7 @@ mod questions;
 use std::sync::Arc;
 
 use blindrelay_proto::clock_proof::{ClockNonce, ClockProof};
-use blindrelay_proto::distribution::{PublisherOutage, ShareLabel};
+use blindrelay_proto::distribution::{Distribution, PublisherOutage, ShareLabel};
 use blindrelay_proto::time::{MAX_CLOCK_RATE, find_earliest};
 use blindrelay_proto::{
     Bundle, ChannelSecret, Counters, Delegated, DistributorId, Entropy, Identity, Incarnation, Instant, KeyCursor, Now,
@@ -138,6 +138,14 @@ impl BroadcastReceiver {
         self.context.channel_secret = channel_secret;
     }
 
+    /// Returns the external distributor that the viewer will try first, if the publisher has the manifest of `trust`.
+    pub fn find_best_distributor(&self, trust: &Trust) -> Option<DistributorId> {
+        let secret_id = self.context.channel_secret.as_ref()?.compute_id();
+        let distributors = trust.list_distributors().map(|entry| DistributorId::for_key(&entry.signing_key)).collect();
+        let subscriber = self.context.ticket.get_unverified().subscriber;
+        Distribution { secret_id, distributors }.rank_distributors(&subscriber).first().copied()
+    }
+
     /// Shares the results of signature checks with the other users of `cache`.
     pub fn set_signature_cache(&mut self, cache: Arc<dyn SignatureCache>) {
         self.context.signature_cache = Some(cache);
@@ -198,7 +206,9 @@ impl BroadcastReceiver {
         if self.get_newest().is_some_and(|(subscription, _)| subscription.signed_header == *signed) {
             return Ok(Announcement::Current);
         }
-        let header = self.trust.verify(signed, now.wall)?;
+        // A relay announces a key stream again although its greeting had the header. `advance` checks the credential.
+        let is_verified = self.sources.has_header(signed);
+        let header = if is_verified { signed.get_unverified() } else { self.trust.verify(signed, now.wall)? };
         let channel = self.context.ticket.get_unverified().channel;
         if header.kind == (StreamKind::Keys { channel }) {
             self.sources.handle_announcement(now.instant, signed, &mut self.context);

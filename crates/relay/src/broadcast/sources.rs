@@ -204,6 +204,7 @@ impl Broadcast {
             poll_interval_ms: (self.audience.len() * 1000 / MAX_POLL_RATE).try_into().unwrap_or(u16::MAX),
             header: self.content.as_ref().map(|content| content.header.clone()),
             has_ended: self.content.as_ref().is_some_and(|content| content.final_arrival.is_some()),
+            key_stream_header: None,
         }
     }
 

@@ -1,15 +1,30 @@
 //! Connects viewers to the key streams of their channel's external distributors.
 
+use std::collections::BTreeMap;
+
 use blindrelay_proto::distribution::VIEWER_DISTRIBUTOR_COUNT;
-use blindrelay_proto::{DistributorId, Now};
+use blindrelay_proto::{DistributorId, Instant, Now};
 use blindrelay_session::MessageEndpoint;
-use blindrelay_session::message::{KeyStreamMessage, Message};
+use blindrelay_session::message::{GreetingRequest, KeyStreamMessage, Message, Supply};
 use blindrelay_transport::LinkId;
 
-use super::{MAX_STREAM_COUNT, RelayNode, Service, StreamKey};
+use super::{MAX_STREAM_COUNT, RelayNode, Service, Stream, StreamKey};
 
 /// A viewer whose ranking changes opens the new key streams before it closes the old ones.
 const MAX_VIEWER_STREAM_COUNT: usize = 2 * VIEWER_DISTRIBUTOR_COUNT;
+
+/// Returns the encoded greeting that `request` asks for, or nothing if `streams` lacks its broadcast.
+pub(super) fn answer_greeting_request(now: Instant, streams: &BTreeMap<StreamKey, Stream>, request: &[u8]) -> Vec<u8> {
+    let create_greeting = |id| match &streams.get(&StreamKey::Broadcast(id))?.service {
+        Service::Broadcast(broadcast) => Some(broadcast.create_greeting(now)),
+        Service::Line(_) => None,
+    };
+    let Some(GreetingRequest { stream, distributor }) = GreetingRequest::decode(request) else { return Vec::new() };
+    let Some(mut greeting) = create_greeting(stream) else { return Vec::new() };
+    let key_stream = distributor.and_then(|id| create_greeting(id.get_key_stream(&stream)));
+    greeting.key_stream_header = key_stream.filter(|it| it.supply != Supply::Stalled).and_then(|it| it.header);
+    greeting.encode()
+}
 
 impl RelayNode {
     /// Passes the `message` of the viewer at `link` to the key stream of `distributor`, which it opens if necessary.

@@ -3,13 +3,14 @@
 use std::ops::Bound;
 use std::time::Duration;
 
+use blindrelay_proto::Now;
 use blindrelay_proto::timeouts::{MAX_INTERVAL_STRETCH, MAX_ROUND_TRIP, MAX_SEND_INTERVAL};
-use blindrelay_proto::{Now, StreamId, codec};
 use blindrelay_session::message::{Admission, Message, Refusal};
 use blindrelay_session::{MessageEndpoint, is_silent};
 use blindrelay_transport::LinkId;
 
-use super::{Peer, RelayNode, Service, Stream, StreamKey};
+use super::key_streams::answer_greeting_request;
+use super::{Peer, RelayNode, Service, StreamKey};
 use crate::admission::PeerRole;
 use crate::capacity::{AdmissionState, PeerLoad, Plan};
 
@@ -83,15 +84,7 @@ impl RelayNode {
         };
         self.last_handshake = (self.last_handshake + interval * handshake_count as u32)
             .clamp(now.instant - MAX_HANDSHAKE_CREDIT, now.instant);
-        let mut create_greeting = |request: &[u8]| {
-            let key = <[u8; 16]>::try_from(request).map(|id| StreamKey::Broadcast(StreamId(id)));
-            match key.ok().and_then(|key| self.streams.get(&key)) {
-                Some(Stream { service: Service::Broadcast(broadcast), .. }) => {
-                    codec::encode(&broadcast.create_greeting(now.instant))
-                }
-                _ => Vec::new(),
-            }
-        };
+        let mut create_greeting = |request: &[u8]| answer_greeting_request(now.instant, &self.streams, request);
         for _ in 0..handshake_count {
             self.capacity.load_meter.period.handshake_count += usize::from(self.endpoint.has_deferred_handshake());
             self.endpoint.accept_handshake(now.instant, &mut create_greeting);

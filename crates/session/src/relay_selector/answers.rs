@@ -298,7 +298,7 @@ impl RelaySelector {
         let mut monitor =
             LinkMonitor::new(now, self.role.get_stall_timeout(), self.role == SelectorRole::Publisher, status);
         monitor.is_resumption = self.links.iter().any(|link| link.monitor.is_proven() && link.monitor.is_silent());
-        let (header, is_comparison) = (self.attempts.remove(index).greeting.header, loss.is_some());
+        let (greeting, is_comparison) = (self.attempts.remove(index).greeting, loss.is_some());
         let state = LinkState::Trial;
         self.links.push(ActiveLink {
             id: link,
@@ -308,7 +308,7 @@ impl RelaySelector {
             monitor,
             is_comparison,
             departure: None,
-            header,
+            greeting,
         });
         self.events.push_back(SelectorEvent::Activated(link));
         self.fill_vacancies();

@@ -20,7 +20,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use blindrelay_proto::timeouts::{FAST_PING_DELAY, SLOW_PING_DELAY, STANDBY_PING_DELAY, TRIAL_DURATION};
-use blindrelay_proto::{Contact, Delegated, ExchangeKey, Incarnation, Instant, StreamHeader, StreamId};
+use blindrelay_proto::{Contact, Delegated, DistributorId, ExchangeKey, Incarnation, Instant, StreamHeader, StreamId};
 use blindrelay_transport::{Endpoint, Event, LinkId};
 
 use self::answers::Attempt;
@@ -32,7 +32,7 @@ use self::resumption::ResumptionTokens;
 pub use self::role::SelectorRole;
 use self::rounds::{MAX_ROUND_INTERVAL, Search};
 use crate::link_monitor::{FailoverReason, LinkMonitor};
-use crate::message::Refusal;
+use crate::message::{Greeting, Refusal};
 
 /// The interval between checks while a link is suspect or on trial.
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
@@ -82,8 +82,8 @@ struct ActiveLink {
     is_comparison: bool,
     /// Why and since when the link must be replaced although it works.
     departure: Option<(FailoverReason, Instant)>,
-    /// The header of the relay's greeting, until the owner takes it.
-    header: Option<Box<Delegated<StreamHeader>>>,
+    /// The relay's greeting, without the headers that the owner has taken.
+    greeting: Greeting,
 }
 
 impl ActiveLink {
@@ -108,9 +108,11 @@ impl ActiveLink {
 ///
 /// Each failover is counted in the endpoint's counters, under the name of its [`FailoverReason`].
 pub struct RelaySelector {
-    /// The broadcast whose [`Greeting`](crate::message::Greeting) every handshake asks for. A relay that lacks the stream
+    /// The broadcast whose [`Greeting`] every handshake asks for. A relay that lacks the stream
     /// too is then no reason for a trial.
     pub stream: Option<StreamId>,
+    /// The key distributor whose header those greetings should carry too.
+    pub distributor: Option<DistributorId>,
     /// The incarnation whose final bundle the owner lacks. A stalled relay that holds it is a reason for a trial.
     pub unfinished_incarnation: Option<Incarnation>,
     /// The bytes per second that the own link must carry for a comparison of relays. With a rate, a train precedes each
@@ -148,6 +150,7 @@ impl RelaySelector {
     pub fn new(role: SelectorRole, candidates: impl IntoIterator<Item = Candidate>) -> Self {
         let mut selector = Self {
             stream: None,
+            distributor: None,
             unfinished_incarnation: None,
             trial_rate: None,
             has_costly_handshakes: false,
@@ -230,9 +233,10 @@ impl RelaySelector {
         self.is_relaxed = is_relaxed;
     }
 
-    /// Returns the unverified header that the relay of the activated `link` has sent in its greeting, once.
+    /// Returns the next unverified header that the relay of the activated `link` has sent in its greeting.
     pub fn take_header(&mut self, link: LinkId) -> Option<Box<Delegated<StreamHeader>>> {
-        self.find_link_mut(link)?.header.take()
+        let greeting = &mut self.find_link_mut(link)?.greeting;
+        greeting.header.take().or_else(|| greeting.key_stream_header.take())
     }
 
     /// Returns whether progress has been reported on `link`.

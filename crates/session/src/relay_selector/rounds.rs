@@ -13,6 +13,7 @@ use blindrelay_transport::{Endpoint, RateLimit, RetryPolicy};
 use super::answers::{Attempt, ROUND_INTERVAL};
 use super::candidates::{Entry, Response};
 use super::{ActiveLink, Goal, RelaySelector, SelectorRole};
+use crate::message::GreetingRequest;
 
 pub(super) const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(8);
 /// The time that the rounds before the first poll of another zone take. No greeting delays a round longer.
@@ -171,8 +172,9 @@ impl RelaySelector {
         };
         let has_token = self.search.budget.consume_token(now, MAX_ATTEMPT_RATE);
         debug_assert!(has_token);
-        let request = self.stream.as_ref().map_or(&[][..], |stream| &stream.0);
-        let link = endpoint.connect_with_request(now, candidate.contact, candidate.steering, request);
+        let request = self.stream.map(|stream| GreetingRequest { stream, distributor: self.distributor }.encode());
+        let link =
+            endpoint.connect_with_request(now, candidate.contact, candidate.steering, &request.unwrap_or_default());
         // After an outage of some seconds, only the longest regular interval still meets P5's bound.
         let is_cut_off = self.links.iter().all(|link| link.monitor.is_silent())
             && now >= self.search.start.max(self.search.last_answer) + MAX_RESUME_DURATION * 2;

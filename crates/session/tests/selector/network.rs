@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use blindrelay_net::impairment::{Direction, Impaired, LinkProfile};
-use blindrelay_proto::{Contact, Entropy, Identity, Instant, Node, Now, Outbox, StreamId, codec};
+use blindrelay_proto::{Contact, Entropy, Identity, Instant, Node, Now, Outbox, StreamId};
 use blindrelay_session::message::{Greeting, Message, Refusal, Supply};
 use blindrelay_session::{
     Candidate, FailoverReason, MessageEndpoint, RelaySelector, SelectorEvent, SelectorRole, ZoneId, send_train,
@@ -209,7 +209,7 @@ impl Network {
                 relay.endpoint.accept_handshake(now, &mut |_| {
                     relay.initiation_count += 1;
                     let (supply, poll_interval_ms) = (relay.stated_supply, relay.poll_interval_ms);
-                    codec::encode(&Greeting { supply, poll_interval_ms, ..Greeting::default() })
+                    Greeting { supply, poll_interval_ms, ..Greeting::default() }.encode()
                 });
             }
         }

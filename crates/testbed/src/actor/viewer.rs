@@ -33,6 +33,7 @@ fn create_host(shared: &mut Shared, now: Now, index: u32, instance: u32) -> Emul
     });
     if is_browser {
         host.node_mut().require_gateways();
+        host.node_mut().predict_distributor(&context.deployment.trust);
     }
     host.set_browser(browser);
     host

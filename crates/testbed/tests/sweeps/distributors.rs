@@ -48,6 +48,19 @@ fn viewers_keep_their_relay_when_they_return_from_the_embedded_distributor() {
     );
 }
 
+/// They are those of QUIC, the session, the link and the hello. The first viewers open the key streams at the relays.
+#[test]
+fn browser_joins_in_four_round_trips() {
+    let text = "name = 'join'\nseed = 1\nduration_s = 10\n\
+         cluster = { relay_count = 2, roster_count = 3, distributor_count = 2 }\n\
+         media.m = { audio_kbps = 32, video_kbps = 0 }\n\
+         link.distant = { rtt_ms = 150 }\n\
+         network = { clients = { distant = 1 }, carriers = { webtransport = 1 } }\n\
+         broadcast = [{ name = 'b', media = 'm', viewer_count = 60, ramp_s = 5 }]";
+    let report = simulate(&Scenario::parse(text).unwrap(), &FaultConfig::default()).report;
+    assert!(report.is_passed && report.viewers.total.join_ms.p50.unwrap() < 150 * 9 / 2, "{report}");
+}
+
 #[test]
 fn mixed_audience_outlasts_a_restart_with_removals() {
     assert_broadcast_passes(

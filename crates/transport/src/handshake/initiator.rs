@@ -7,8 +7,8 @@ use blindrelay_proto::timeouts::MAX_ROUND_TRIP;
 use blindrelay_proto::{Contact, Entropy, Instant, Outbox, codec};
 
 use super::{
-    Cookie, Initiation, InitiationPayload, MAX_AMPLIFICATION, PADDED_INITIATION_LENGTH, REFUSAL_ECHO_LENGTH,
-    RefusalHint, ResponsePayload, TOTAL_COPY_COUNT, encode_prologue,
+    Cookie, Initiation, MAX_AMPLIFICATION, REFUSAL_ECHO_LENGTH, RefusalHint, ResponsePayload, TOTAL_COPY_COUNT,
+    encode_initiation_payload, encode_prologue, get_padded_length,
 };
 use crate::cipher::LinkSecrets;
 use crate::link::Link;
@@ -76,13 +76,12 @@ impl Initiator {
     ) -> Self {
         let pattern = Pattern::NkInitiator { responder: &contact.key, psk: None };
         let mut handshake = Handshake::new(pattern, &encode_prologue(local_id), entropy);
-        let payload = InitiationPayload { features, request };
         // An invalid key in `contact` leaves the message empty, and the attempt times out.
-        let noise_message = handshake.write_message(&codec::encode(&payload)).unwrap_or_default();
+        let noise_message = handshake.write_message(&encode_initiation_payload(features, request)).unwrap_or_default();
         Self {
             handshake,
             noise_message,
-            min_length: if request.is_empty() { 0 } else { PADDED_INITIATION_LENGTH },
+            min_length: get_padded_length(request),
             features,
             is_viewer: false,
             is_remote: false,

@@ -15,11 +15,16 @@ pub(crate) use initiator::Initiator;
 pub use initiator::RetryPolicy;
 pub(crate) use responder::{Responder, Verdict};
 
-use crate::packet::{ConnectionId, PREFIX_LENGTH, PROTOCOL_VERSION, PacketType, decode_prefix};
+use crate::packet::{BASE_DATAGRAM_LENGTH, ConnectionId, PREFIX_LENGTH, PROTOCOL_VERSION, PacketType, decode_prefix};
 use crate::{DropReason, Features, ResumptionProof};
 
 /// The longest answer that a handshake response is certain to carry.
 pub const MAX_ANSWER_LENGTH: usize = 520;
+/// The same for a request with an extension.
+pub const MAX_EXTENDED_ANSWER_LENGTH: usize = BASE_DATAGRAM_LENGTH - RESPONSE_OVERHEAD;
+/// A relay of release 0.4.0 answers no longer request. Further bytes are the request's **extension**, and follow the
+/// payload's other fields, where it ignores them.
+const BASE_REQUEST_LENGTH: usize = 16;
 /// A response is at most this many times as long as its initiation, whose source address may be forged.
 const MAX_AMPLIFICATION: usize = 3;
 /// The handshakes of an endpoint share this many copies in each attempt, which outlast a run of losses on its access
@@ -27,8 +32,6 @@ const MAX_AMPLIFICATION: usize = 3;
 const TOTAL_COPY_COUNT: usize = 4;
 /// The most bytes of a response that are not its answer.
 const RESPONSE_OVERHEAD: usize = 73;
-/// An initiation with a request is padded to this length, which allows an answer of `MAX_ANSWER_LENGTH`.
-const PADDED_INITIATION_LENGTH: usize = (MAX_ANSWER_LENGTH + RESPONSE_OVERHEAD).div_ceil(MAX_AMPLIFICATION);
 /// A capacity refusal repeats this many bytes of the initiator's ephemeral key, so only an observer can forge one.
 const REFUSAL_ECHO_LENGTH: usize = 12;
 
@@ -67,6 +70,35 @@ struct InitiationPayload<'a> {
     /// All that the initiator supports.
     features: Features,
     request: &'a [u8],
+}
+
+/// Returns the payload of the first Noise message, with the extension of `request` if it has one.
+fn encode_initiation_payload(features: Features, request: &[u8]) -> Vec<u8> {
+    let (request, extension) = request.split_at(request.len().min(BASE_REQUEST_LENGTH));
+    let payload = InitiationPayload { features, request };
+    if extension.is_empty() { codec::encode(&payload) } else { codec::encode(&(payload, extension)) }
+}
+
+/// Returns the features and the whole request of the first Noise message's `payload`.
+fn decode_initiation_payload(payload: &[u8]) -> Result<(Features, Vec<u8>), DropReason> {
+    let (InitiationPayload { features, request }, later_fields) =
+        codec::decode_prefix(payload).map_err(|_| DropReason::MalformedDatagram)?;
+    let (extension, _): (&[u8], _) = codec::decode_prefix(later_fields).unwrap_or_default();
+    Ok((features, [request, extension].concat()))
+}
+
+/// Returns the longest answer to `request`.
+fn get_max_answer_length(request: &[u8]) -> usize {
+    if request.len() > BASE_REQUEST_LENGTH { MAX_EXTENDED_ANSWER_LENGTH } else { MAX_ANSWER_LENGTH }
+}
+
+/// Returns the length to which an initiation with `request` is padded, which allows its longest answer.
+fn get_padded_length(request: &[u8]) -> usize {
+    if request.is_empty() {
+        0
+    } else {
+        (get_max_answer_length(request) + RESPONSE_OVERHEAD).div_ceil(MAX_AMPLIFICATION)
+    }
 }
 
 /// The payload of the second Noise message. In both payloads, a reader ignores bytes after the known fields.

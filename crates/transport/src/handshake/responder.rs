@@ -12,8 +12,8 @@ use zeroize::Zeroizing;
 
 use super::queue::{InitiationKey, InitiationQueue, QueuedInitiation};
 use super::{
-    Cookie, Initiation, InitiationPayload, MAX_AMPLIFICATION, MAX_ANSWER_LENGTH, REFUSAL_ECHO_LENGTH,
-    RESPONSE_OVERHEAD, RefusalHint, ResponsePayload, TOTAL_COPY_COUNT, encode_prologue,
+    Cookie, Initiation, MAX_AMPLIFICATION, REFUSAL_ECHO_LENGTH, RESPONSE_OVERHEAD, RefusalHint, ResponsePayload,
+    TOTAL_COPY_COUNT, decode_initiation_payload, encode_prologue, get_max_answer_length,
 };
 use crate::cipher::LinkSecrets;
 use crate::link::Link;
@@ -283,13 +283,12 @@ impl Responder {
         let mut handshake = Handshake::new(pattern, &encode_prologue(initiation.initiator_id), entropy);
         let payload =
             handshake.read_message(&initiation.noise_message).map_err(|_| DropReason::UnauthenticatedDatagram)?;
-        let (payload, _): (InitiationPayload<'_>, _) =
-            codec::decode_prefix(&payload).map_err(|_| DropReason::MalformedDatagram)?;
-        let mut answer = if payload.request.is_empty() { Vec::new() } else { answer_request(payload.request) };
-        if answer.len() > MAX_ANSWER_LENGTH || answer.len() + RESPONSE_OVERHEAD > max_response_length {
+        let (features, request) = decode_initiation_payload(&payload)?;
+        let mut answer = if request.is_empty() { Vec::new() } else { answer_request(&request) };
+        if answer.len() > get_max_answer_length(&request) || answer.len() + RESPONSE_OVERHEAD > max_response_length {
             answer.clear();
         }
-        let features = self.features.negotiate(payload.features);
+        let features = self.features.negotiate(features);
         let payload = ResponsePayload { responder_id, features, load: self.load, answer: &answer };
         let noise_message =
             handshake.write_message(&codec::encode(&payload)).map_err(|_| DropReason::UnauthenticatedDatagram)?;

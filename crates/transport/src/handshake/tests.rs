@@ -51,14 +51,21 @@ fn repeat_on_an_overloaded_path_has_two_copies_unless_many_handshakes_share_it()
 
 #[test]
 fn response_carries_the_answer_and_at_most_triples_the_initiation() {
-    for answer_length in 0..1000 {
-        let (mut initiator, mut responder, initiation) = start_handshake(b"stream");
+    let requests = [(&b"stream"[..], MAX_ANSWER_LENGTH), (&[7; 20], MAX_EXTENDED_ANSWER_LENGTH)];
+    for ((request, max_length), answer_length) in requests.into_iter().flat_map(|it| (0..1000).map(move |i| (it, i))) {
+        let (mut initiator, mut responder, initiation) = start_handshake(request);
         let response = respond(&mut responder, &initiation, &vec![9; answer_length]).unwrap();
-        assert!(response.len() <= initiation.len() * 3, "answer_length = {answer_length}");
+        assert!(response.len() <= (initiation.len() * 3).min(BASE_DATAGRAM_LENGTH), "answer_length = {answer_length}");
         let (_, answer) = initiator.handle_response(Instant::ZERO, &response[PREFIX_LENGTH..]).unwrap();
-        let expected = [&b"stream"[..], &vec![9; answer_length]].concat();
-        assert!(answer == expected || (answer.is_empty() && expected.len() > MAX_ANSWER_LENGTH));
+        let expected = [request, &vec![9; answer_length]].concat();
+        assert!(answer == expected || (answer.is_empty() && expected.len() > max_length));
     }
+}
+
+#[test]
+fn responder_of_release_0_4_0_reads_a_request_without_its_extension() {
+    let payload = encode_initiation_payload(Features::SUPPORTED, &[7; 20]);
+    assert_eq!(codec::decode_prefix::<InitiationPayload<'_>>(&payload).unwrap().0.request, [7; 16]);
 }
 
 #[test]
