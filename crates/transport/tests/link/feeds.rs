@@ -28,7 +28,8 @@ struct Broadcast {
     pair: Pair,
     fanout: Fanout,
     frame_lengths: &'static [usize],
-    keyframe_bundle_count: u64,
+    /// The bundles between two keyframes of the lowest rendition, and of the others.
+    keyframe_bundle_counts: [u64; 2],
     sequence: u64,
     last_accepted: u64,
 }
@@ -42,7 +43,7 @@ impl Broadcast {
             pair,
             fanout: Fanout::new(StreamId([0; 16])),
             frame_lengths,
-            keyframe_bundle_count: keyframe_ms / BUNDLE_INTERVAL_MS,
+            keyframe_bundle_counts: [keyframe_ms / BUNDLE_INTERVAL_MS; 2],
             sequence: 0,
             last_accepted: 0,
         };
@@ -53,13 +54,16 @@ impl Broadcast {
     }
 
     fn append_bundle(&mut self, timestamp_ms: u64) {
-        let is_keyframe = self.sequence.is_multiple_of(self.keyframe_bundle_count);
+        let keyframe_flags = self.keyframe_bundle_counts.map(|count| self.sequence.is_multiple_of(count));
         self.sequence += 1;
         let audio =
             SealedFrame { header: FrameHeader::new(Track::Audio, false, timestamp_ms), ciphertext: &PAYLOAD[..160] };
-        let create_video = |(layer, length): (u8, &usize)| SealedFrame {
-            header: FrameHeader { layer, ..FrameHeader::new(Track::Video, is_keyframe, timestamp_ms) },
-            ciphertext: &PAYLOAD[..if is_keyframe { length * 8 } else { *length }],
+        let create_video = |(layer, length): (u8, &usize)| {
+            let is_keyframe = keyframe_flags[usize::from(layer > 1)];
+            SealedFrame {
+                header: FrameHeader { layer, ..FrameHeader::new(Track::Video, is_keyframe, timestamp_ms) },
+                ciphertext: &PAYLOAD[..if is_keyframe { length * 8 } else { *length }],
+            }
         };
         let frames = [audio].into_iter().chain((1..).zip(self.frame_lengths).map(create_video)).collect();
         let bundle = Bundle { incarnation: 1, sequence: self.sequence, frames, ..Bundle::default() };
@@ -149,6 +153,20 @@ fn play_limited(broadcast: &mut Broadcast, rate: f64, duration_ms: u64) -> Vec<A
         broadcast.play((duration_ms - start_ms).min(250))
     };
     (0..duration_ms).step_by(250).flat_map(play_update).collect()
+}
+
+#[test]
+fn rendition_beyond_the_budget_ends_at_the_next_keyframe_of_any_lower_one() {
+    let mut broadcast = Broadcast::join(create_profile(0.0, 20.0), 1, &LADDER, 2000, 500);
+    broadcast.keyframe_bundle_counts[0] /= 2;
+    let mut accepted = play_limited(&mut broadcast, 1e6, 7700);
+    assert_eq!(get_layer(accepted.last().unwrap()), 3);
+    for expected_layer in [1, 2] {
+        accepted.extend(play_limited(&mut broadcast, 100_000.0, 1000));
+        assert_eq!(get_layer(accepted.last().unwrap()), expected_layer);
+    }
+    assert_continuous(&accepted, 1);
+    assert!(accepted.iter().all(|bundle| bundle.video.is_some()));
 }
 
 #[test]

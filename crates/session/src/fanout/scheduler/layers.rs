@@ -91,7 +91,9 @@ impl FeedScheduler {
         }
         let has_keyframe = |layer: &u8| keyframe_layers.contains(*layer);
         if self.is_selective {
-            return ((self.layer + 1).min(target_layer)..=target_layer).rfind(has_keyframe).unwrap_or(self.layer);
+            // The budget has given the rate of a layer above `allowed_layer` to other links, so any lower keyframe ends it.
+            let min_layer = if self.layer > self.allowed_layer { 1 } else { (self.layer + 1).min(target_layer) };
+            return (min_layer..=target_layer).rfind(has_keyframe).unwrap_or(self.layer);
         }
         // A layer that is on offer joins only together with those below it.
         let can_start = |layer: &u8| has_keyframe(layer) || cache.cumulative_rates()[usize::from(*layer)] == 0.0;
