@@ -52,6 +52,14 @@ fn create_upper_bound(field: &str, value: f64, max: f64) -> ExpectationReport {
     ExpectationReport { field: field.to_owned(), min: None, max: Some(max), value: Some(value), is_met: value <= max }
 }
 
+/// Simulates `scenario` with the bound that relays send at most `max_count` batches as on an overloaded path.
+fn simulate_with_backoff_bound(scenario: &Scenario, max_count: f64) -> Report {
+    let mut report = simulate_judged(scenario, &FaultConfig::default());
+    let count = report.counters["relay"].get("batch_backed_off").copied().unwrap_or(0);
+    report.expectations.push(create_upper_bound("batch_backed_off", count as f64, max_count));
+    report
+}
+
 fn create_config(bottleneck: Bottleneck) -> FaultConfig {
     FaultConfig { bottleneck: Some(bottleneck), ..FaultConfig::default() }
 }
@@ -191,22 +199,36 @@ fn loss_of_20_percent_on_all_links_is_no_overflow() {
     let format_bound = |second| format!("\n'viewers.timeline.{second}.frozen_percent' = {{ max = 1 }}");
     let expectations = QUALITY_BOUNDS.to_owned() + &[10, 11].map(format_bound).concat();
     let text = create_link_change_text("rtt_ms = 40, loss_percent = 20", &expectations);
-    let create_report = |scenario: &Scenario| {
-        let mut report = simulate_judged(scenario, &FaultConfig::default());
-        let count = report.counters["relay"].get("batch_backed_off").copied().unwrap_or(0);
-        report.expectations.push(create_upper_bound("batch_backed_off", count as f64, 0.0));
-        report
-    };
+    let create_report = |scenario: &Scenario| simulate_with_backoff_bound(scenario, 0.0);
     assert_seeds_meet_bounds(&text, &[1], create_report);
     assert_seeds_pass(&Scenario::parse(&text).unwrap(), SEED_COUNT, create_report);
 }
 
 #[test]
-fn an_address_change_of_many_viewers_causes_no_lasting_delay() {
+fn an_address_change_of_half_of_the_viewers_causes_no_lasting_delay() {
     let event = "event = [{ at_s = 10, action = 'rebind', target = 'viewer:random', count = 100 }]";
     let text =
         create_scenario_text(&format!("{MANY_VIEWERS}\n{event}"), "'viewers.timeline.13.delay_ms.p50' = { max = 179 }");
     assert_sweep_and_seeds_pass(&text, &[1], &FaultConfig::default());
+}
+
+/// Every link loses about 0.4 s of packets at once. A relay that took this for an overload would cut its repair for 26 s.
+#[test]
+fn an_address_change_or_a_brief_outage_of_all_viewers_is_no_overload() {
+    for (video_kbps, action) in [(1200, "'rebind'"), (100, "'rebind'"), (1200, "'partition', duration_s = 0.45")] {
+        let text = format!(
+            "name = 'pause'\nseed = 1\nduration_s = 16\ncluster = {{ relay_count = 1, roster_count = 1 }}
+            media.m = {{ audio_kbps = 32, video_kbps = {video_kbps} }}\nlink.server = {{ rtt_ms = 20 }}
+            link.l = {{ loss_percent = 20, mean_burst_length = 3, rtt_ms = 90, jitter_ms = 20 }}
+            network = {{ backbone = 'server', publisher = 'server', clients = {{ l = 1 }} }}
+            broadcast = [{{ name = 'b', media = 'm', viewer_count = 40, ramp_s = 2 }}]
+            event = [{{ at_s = 7, target = 'viewer:random', count = 40, action = {action} }}]
+            [expect]\n'viewers.all.frozen_percent' = {{ max = 1.5 }}"
+        );
+        // One link that backs off by itself sends about 100 batches so, and all links over 1,500.
+        let create_report = |scenario: &Scenario| simulate_with_backoff_bound(scenario, 300.0);
+        assert_seeds_pass(&Scenario::parse(&text).unwrap(), SEED_COUNT, create_report);
+    }
 }
 
 #[test]

@@ -273,6 +273,11 @@ impl Controller {
         }
     }
 
+    /// Records that the first `packet_count` packets went to an address that the peer has left.
+    pub fn record_address_change(&mut self, packet_count: u32) {
+        self.sampler.old_path_count = packet_count;
+    }
+
     /// Records that the pacer holds bytes back, which permits the rate to grow.
     pub fn record_limit(&mut self) {
         self.is_limited = true;
@@ -354,8 +359,8 @@ impl Controller {
         self.loss.record_sample(&sample);
         self.audio_path.record_sample(&sample, self.is_rtt_inflated(MIN_DRAINED_DELAY));
         let is_audio_call = self.is_audio_call(config);
-        if is_audio_call {
-            sample.discard_outage_loss();
+        if is_audio_call && sample.spans_outage() {
+            sample.discard_loss();
         }
         sample.previous_link_rate = self.bucket.last_train_rate();
         sample.max_link_rate = self.bucket.get_max_link_rate(&sample);

@@ -87,13 +87,11 @@ impl Sample {
         self.duration_s > MIN_OUTAGE_DURATION_S && self.has_heavy_loss()
     }
 
-    /// Removes all loss from a sample that spans an outage. The first packets of an outage otherwise count as lost, which
+    /// Removes all loss, because an outage has caused it. The first packets of an outage otherwise count as lost, which
     /// dominates the estimate of a link with few packets.
-    pub fn discard_outage_loss(&mut self) {
-        if self.spans_outage() {
-            self.expected_count = (self.expected_count - self.lost_count).max(1.0);
-            (self.lost_count, self.tail_loss_count) = (0.0, 0.0);
-        }
+    pub fn discard_loss(&mut self) {
+        self.expected_count = (self.expected_count - self.lost_count).max(1.0);
+        (self.lost_count, self.tail_loss_count) = (0.0, 0.0);
     }
 
     /// Returns a rate that the path has. Packets that a stall held arrive together, so after one a train proves only
@@ -106,6 +104,8 @@ impl Sample {
 }
 
 pub struct Sampler {
+    /// The packets that went to the peer's previous addresses. Their loss says nothing about the path (RFC 9000, 9.4).
+    pub old_path_count: u32,
     last_report: ArrivalReport,
     /// The totals at the end of the last sample, and the send time of the newest packet in them.
     totals: ArrivalTotals,
@@ -122,6 +122,7 @@ pub struct Sampler {
 impl Sampler {
     pub fn new(now: Instant) -> Self {
         Self {
+            old_path_count: 0,
             last_report: ArrivalReport::default(),
             totals: ArrivalTotals::default(),
             send_time: now,
@@ -182,7 +183,7 @@ impl Sampler {
             false => longest_train.get_rate_bound().max(mean_train_rate),
         };
         let is_long_enough = train_rate > 0.0 && f64::from(longest_train.length) >= 2.0 * MIN_TRAIN_LENGTH;
-        let sample = Sample {
+        let mut sample = Sample {
             now,
             start: self.send_time,
             end: send_time - Duration::from_millis(1),
@@ -202,6 +203,9 @@ impl Sampler {
             min_delay_s: self.min_delay_s,
             max_delay_s: std::mem::take(&mut self.max_delay_s),
         };
+        if old.expected_count < self.old_path_count {
+            sample.discard_loss();
+        }
         self.totals = *new;
         self.send_time = send_time;
         Some(sample)

@@ -55,13 +55,14 @@ pub struct Voter {
     start: Instant,
     last_vote: Instant,
     vote_end: Instant,
+    had_heavy_loss: bool,
     pub last_delay_s: f64,
     pub delivery_rate: f64,
 }
 
 impl Voter {
     pub fn new(now: Instant) -> Self {
-        Self { start: now, last_vote: now, vote_end: now, last_delay_s: 0.0, delivery_rate: 0.0 }
+        Self { start: now, last_vote: now, vote_end: now, had_heavy_loss: false, last_delay_s: 0.0, delivery_rate: 0.0 }
     }
 
     /// A new link, and one that overflows a bottleneck of its own again and again, vote only on queues.
@@ -73,6 +74,9 @@ impl Voter {
         if sample.now > decrease_time + min_age {
             self.vote_end = sample.now + VOTE_WINDOW;
         }
+        // One sample has all the loss of an outage, whereas an overflow lasts.
+        let had_heavy_loss = std::mem::replace(&mut self.had_heavy_loss, sample.has_heavy_loss());
+        let is_outage = sample.has_outage && !had_heavy_loss;
         let duration = (sample.now - self.last_vote).min(REPORT_INTERVAL);
         if duration < UPDATE_INTERVAL.mul_f32(0.75) {
             return None;
@@ -83,7 +87,7 @@ impl Voter {
         let growth_s = sample.min_delay_s - last_delay_s;
         let weight = if standing_delay_s > MIN_SHARED_QUEUE_DELAY_S {
             CERTAIN_WEIGHT * i8::from(growth_s > -MIN_DRAIN_RATE * sample.duration_s)
-        } else if sample.lost_count > sample.expected_count * OVERFLOW_LOSS {
+        } else if !is_outage && sample.lost_count > sample.expected_count * OVERFLOW_LOSS {
             CERTAIN_WEIGHT
         } else {
             let has_queue = standing_delay_s > TARGET_DELAY_S;

@@ -245,6 +245,7 @@ impl Link {
         if signal == Some(Signal::PathResponse(challenge)) {
             self.address = source;
             self.pending_address = None;
+            self.controller.record_address_change(self.sealer.sealed_count());
             // The feedback carries the peer's next repair requests sooner than the next batch would.
             self.schedule_feedback(Instant::ZERO);
             return Ok(());
