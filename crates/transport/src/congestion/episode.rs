@@ -44,7 +44,8 @@ impl Episode {
 
     /// Returns whether the budget undoes its decreases now. Call it in each update without a decrease.
     pub fn poll_undo(&mut self, now: Instant) -> bool {
-        let is_clear = self.lost_count + 0.5 * self.expected_count.sqrt() < self.expected_count * HEAVY_LOSS;
+        // The margin is two standard deviations of a loss of 50%, because an episode has only one undo.
+        let is_clear = self.lost_count + self.expected_count.sqrt() < self.expected_count * HEAVY_LOSS;
         self.expected_count *= 1.0 - VOTE_DECAY;
         self.lost_count *= 1.0 - VOTE_DECAY;
         self.undo_time.take_if(|time| is_clear && now >= *time).is_some()
