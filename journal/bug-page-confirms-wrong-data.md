@@ -10,9 +10,13 @@
 
 **Fix.** `OutgoingFile` hashes each MiB when the file is chosen, and again when it is sent. A copy in memory would have cost up to 1 GiB for each file.
 
-**Cost.** A file is read twice, and its transfer starts after the first reading. Files are hashed in turn, so a change within the seconds that an earlier large file takes can go unnoticed in Firefox.
+**Cost.** A file is read twice, and its transfer starts after the first reading.
 
-**Test.** `firefox.test.js`.
+**A change before the first reading.** Files are hashed in turn, and one that grew while it waited was still sent at its old length. In Firefox a slice ends at the old size, and `size` and `lastModified`
+never change, but `stream()` reads to the real end. So the hashing now reads the stream and compares its length, and files of up to 8 MiB wait only for each other.
+A file that is rewritten at exactly its old length before its turn is sent whole in the new version; Firefox gives a page no way to notice that.
+
+**Tests.** `firefox.test.js` and `outgoing-file.test.js`.
 
 ## A command's file input
 
@@ -20,8 +24,10 @@
 
 **Cause.** Every polled frame counted as read.
 
-**Fix.** A page confirms no data frame outside its chat, and no reliable media that is over 3 s ahead of real time. It hangs up instead, and names `--send-file`.
+**Fix.** A page confirms no reliable frame outside its chat. It hangs up instead, and names `--send-file`.
 
-**Cost.** A program that sends its own data frames beside live media can no longer call a page. A recording under 3 s is still confirmed without being played whole.
+The first fix accepted reliable media up to 3 s ahead of real time, so a recording of 2 s was still confirmed and cut off. Pacing it lost: the playout also skips late media, so no receipt would be true.
+
+**Cost.** A program that sends its own data frames beside live media can no longer call a page. Nor can a live encoder's pipe with `--input-mode file`.
 
 **Test.** "a command whose input a desk cannot keep fails" in `call-conversation.test.js`.

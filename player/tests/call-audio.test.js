@@ -77,12 +77,13 @@ test("a desk whose chosen speaker is disconnected says so, and rings on the defa
   const source = await CallPage.open(browser, link);
   await source.pressButton("Call");
   desk.page.removeAllListeners("dialog");
-  const renaming = desk.pressButton("Rename Ada");
+  // It blocks the page as the browser's question before a reload does.
+  const blocking = desk.page.evaluate(() => confirm());
   const dialog = await desk.page.waitForEvent("dialog");
   // This browser has no microphone.
   await source.pressButton("Call without microphone");
   await sound.waitForSound("Laptop", RING_HZ);
-  await Promise.all([dialog.dismiss(), renaming]);
+  await Promise.all([dialog.dismiss(), blocking]);
   await desk.waitForState("ringing", "Ada is calling");
   await desk.pressButton("Decline");
   await desk.waitForSilence();

@@ -102,8 +102,9 @@ test("on a phone, a second caller moves no control, and Lock asks once", async (
   desk.page.on("dialog", (dialog) => dialogTypes.push(dialog.type()));
   assert.equal(await desk.page.innerText("#camera-label"), "Turn on camera");
   await desk.pressButton("Lock");
+  await desk.pressButton("Lock the page");
   await desk.waitForState("locked", "Your desk is locked");
-  assert.deepEqual(dialogTypes, ["confirm"]);
+  assert.deepEqual(dialogTypes, []);
 });
 
 test("a backup has the unconfirmed invites, and a double click confirms only one", async (context) => {
@@ -118,7 +119,7 @@ test("a backup has the unconfirmed invites, and a double click confirms only one
   await desk.waitForText("#link-name", "Cleo");
   assert.equal(await desk.page.innerText("#invite-notice"), "");
   await desk.createLink("Dan");
-  await desk.pressButton("Revoke Dan");
+  await desk.pressAndConfirm("Revoke Dan");
   await desk.page.waitForSelector("#new-link", { state: "hidden" });
 
   for (let index = 0; index < 2; index++) {
@@ -134,7 +135,7 @@ test("a backup has the unconfirmed invites, and a double click confirms only one
   await clickConfirm(2);
   await clickConfirm(1);
   await resumeClock();
-  await desk.pressButton("Revoke Cleo");
+  await desk.pressAndConfirm("Revoke Cleo");
   await desk.page.getByRole("button", { name: "Revoke Cleo" }).waitFor({ state: "detached" });
   assert.match(await desk.page.innerText("#invite-list"), /^Ada\nValid until[^]*Ben\nCannot call/);
   await desk.waitForText("#invite-notice", "older than a revocation");

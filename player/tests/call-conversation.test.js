@@ -39,6 +39,7 @@ test("a new link ends the call, drops its conversation, and is the one that is d
   await source.waitForText("#messages", "for Ada only");
   await source.page.fill("#chat-text", "a draft of Ada");
   await source.page.goto(secondLink);
+  await source.pressButton("Open the new link");
   await source.waitForState("ready", "Call the reporter");
   await desk.waitForState("waiting", "Ready for calls");
   await source.connectCall(desk, "Ben");
@@ -48,7 +49,7 @@ test("a new link ends the call, drops its conversation, and is the one that is d
 test("sources that wait for a closed desk ring in turn, and keep their mute and their camera", async (context) => {
   const { desk, source: ada } = await openParties(context);
   const ben = (await CallPage.open(browser, await desk.createLink("Ben"))).closeAfter(context);
-  await desk.pressButton("Lock");
+  await desk.pressAndConfirm("Lock");
   await desk.waitForState("locked", "Your desk is locked");
   for (const source of [ada, ben]) {
     for (const label of ["Check microphone", "Mute", "Turn on camera", "Call"]) {
@@ -160,11 +161,14 @@ test("a command whose input a desk cannot keep fails, and the next call is confi
   const desk = (await CallPage.openDesk(browser, cluster)).closeAfter(context);
   await writeFile(join(cluster.directory, "link"), await desk.createLink("Ada"));
   await writeFile(join(cluster.directory, "frames"), Buffer.from("\0\0\0\x04memo"));
-  const encoderArgs = "-loglevel error -f lavfi -i sine=r=48000:d=20 -c:a libopus -b:a 32k -f mpegts recording";
-  await new Process("ffmpeg", encoderArgs.split(" "), cluster.directory).exit;
+  for (const durationS of [2, 20]) {
+    const args = `-loglevel error -f lavfi -i sine=r=48000:d=${durationS} -c:a libopus -b:a 32k -f mpegts ${durationS}s`;
+    await new Process("ffmpeg", args.split(" "), cluster.directory).exit;
+  }
   for (const [flags, exitCode, outcome] of /** @type {const} */ ([
     ["--input - < frames", 3, "--send-file"],
-    ["--input - < recording", 3, "--send-file"],
+    ["--input - < 20s", 3, "--send-file"],
+    ["--input - < 2s", 3, "--send-file"],
     ["--send-text hello", 0, "Talked for"],
   ])) {
     const caller = new Process("sh", ["-c", `exec "$0" call dial link ${flags}`, BINARY], cluster.directory);
@@ -174,6 +178,26 @@ test("a command whose input a desk cannot keep fails, and the next call is confi
     await desk.waitForState("waiting", "Ready for calls");
     await desk.waitForText("#call-list > :first-child", outcome);
   }
+});
+
+test("the reporter's video continues while the desk asks a question", async (context) => {
+  const { desk, source } = await openParties(context);
+  await source.connectCall(desk, "Ada");
+  await desk.pressButton("Turn on camera");
+  desk.page.removeAllListeners("dialog");
+  desk.page.on("dialog", (dialog) => desk.errors.push(`a native dialog blocks the page: ${dialog.message()}`));
+  for (const name of ["Rename Ada", "Revoke Ada", "Lock"]) {
+    await desk.pressButton(name);
+    await desk.page.waitForSelector("dialog");
+    const { receivedPictureCount: previousCount } = await source.getCallStatistics();
+    await waitUntil(
+      () => source.getCallStatistics(),
+      ({ receivedPictureCount }) => receivedPictureCount > previousCount + 20,
+    );
+    await desk.saveScreenshot(`dialog-${name.split(" ")[0]}`);
+    await (name === "Lock" ? desk.page.keyboard.press("Escape") : desk.pressButton("Cancel"));
+  }
+  await desk.waitForState("connected", "Ada");
 });
 
 test("Call works again after the site was unreachable", async (context) => {

@@ -87,7 +87,7 @@ export class CallPage extends PlayerPage {
    */
   static async openDesk(browser, cluster, options = LAPTOP) {
     const desk = await CallPage.open(browser, cluster.deskUrl, options);
-    desk.page.on("dialog", (dialog) => dialog.accept(dialog.type() === "prompt" ? "Renamed" : undefined));
+    desk.page.on("dialog", (dialog) => dialog.accept());
     await desk.setUpDesk(join(cluster.directory, "reporter.key"), PASSPHRASE);
     await desk.waitForState("waiting", "Ready for calls");
     return desk;
@@ -144,6 +144,17 @@ export class CallPage extends PlayerPage {
    */
   pressButton(name) {
     return this.page.getByRole("button", { name, exact: true }).click();
+  }
+
+  /**
+   * Presses the button `name`, and confirms the page's dialog if that opens one.
+   * @param {string} name
+   */
+  async pressAndConfirm(name) {
+    await this.pressButton(name);
+    if (await this.page.isVisible("dialog[open]")) {
+      await this.page.click("dialog[open] .primary");
+    }
   }
 
   /** @param {string} text */
@@ -208,6 +219,13 @@ export class CallPage extends PlayerPage {
       async () => (soundTime = (await this.getTone()) ? performance.now() : soundTime),
       () => performance.now() > soundTime + 1000,
     );
+  }
+
+  /** @param {string} name Saves a screenshot under this name if SCREENSHOT_DIRECTORY is set. */
+  async saveScreenshot(name) {
+    if (process.env.SCREENSHOT_DIRECTORY) {
+      await this.page.screenshot({ path: join(process.env.SCREENSHOT_DIRECTORY, `${name}.png`), fullPage: true });
+    }
   }
 
   /** @returns {Promise<typeof statistics>} */

@@ -196,7 +196,7 @@ test("the two links of `dev` make a call", async (context) => {
   const desk = (await CallPage.open(reporterBrowser, result.desk_link, PHONE)).closeAfter(context);
   await desk.waitForState("demo", "A desk for a trial");
   await desk.pressButton("Open the desk");
-  await desk.pressButton("Lock");
+  await desk.pressAndConfirm("Lock");
   await desk.waitForState("set-up", "Set up your desk");
   await desk.page.goto(result.desk_link);
   await desk.waitForState("demo", "A desk for a trial");

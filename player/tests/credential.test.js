@@ -43,7 +43,7 @@ test("a revocation that cannot be stored is repeated until it is", async (contex
   await studio.saveScreenshot("unsaved-revocation");
   await setDiskFull(false);
   await studio.page.waitForSelector("#save-notice", { state: "hidden" });
-  await studio.pressButton("Lock");
+  await studio.pressAndConfirm("Lock");
   await studio.waitForState("locked", "The studio is locked");
   await studio.page.fill("#passphrase", PASSPHRASE);
   await studio.pressButton("Open the studio");

@@ -50,13 +50,14 @@ test("a second caller waits on the line, and missed, declined and revoked calls 
   await ben.waitForState("queued", "Waiting on the line");
   await desk.waitForText("#second-caller", "Also calling: Ben");
 
-  await desk.pressButton("Revoke Ada");
+  await desk.pressAndConfirm("Revoke Ada");
   await ada.waitForState("revoked", "The reporter has withdrawn this link");
   await desk.waitForState("ringing", "Ben is calling");
   assert.deepEqual([await desk.page.innerHTML("#messages"), await desk.page.inputValue("#chat-text")], ["", ""]);
   await desk.pressButton("Decline");
   await ben.waitForState("declined", "The reporter cannot take your call");
   await desk.pressButton("Rename Ben");
+  await desk.page.keyboard.type("Renamed\n");
   await ben.pressButton("Call again");
   await desk.waitForState("ringing", "Renamed is calling");
   await ben.pressButton("Hang up");
@@ -78,13 +79,13 @@ test("the desk stores only ciphertext, and lost or imported state accepts nobody
   const desk = (await CallPage.openDesk(browser, cluster)).closeAfter(context);
   const [keptLink, revokedLink] = [await desk.createLink("Kept"), await desk.createLink("Revoked")];
   const [download] = await Promise.all([desk.page.waitForEvent("download"), desk.pressButton("Save a backup")]);
-  await desk.pressButton("Revoke Revoked");
+  await desk.pressAndConfirm("Revoke Revoked");
   await desk.page.getByRole("button", { name: "Revoke Revoked" }).waitFor({ state: "detached" });
   const record = await desk.page.evaluate(async (path) => (await import(path)).loadRecord(), "./storage.js");
   assert.match(record.credential, /^blindrelay-credential-\d-encrypted-/);
   Object.values(record.lists).forEach((text) => assert.match(text, /^blindrelay-invite-list-\d-sealed-/));
 
-  await desk.pressButton("Lock");
+  await desk.pressAndConfirm("Lock");
   await desk.waitForState("locked", "Your desk is locked");
   const [otherTab] = await Promise.all([desk.page.waitForEvent("popup"), desk.page.evaluate(() => void open("/"))]);
   await new CallPage(otherTab).waitForState("other-tab-locked", "This page is locked in another tab");

@@ -1,7 +1,7 @@
 // Calls between Firefox and Chromium.
 
 import assert from "node:assert/strict";
-import { writeFile } from "node:fs/promises";
+import { truncate, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
 
@@ -49,4 +49,30 @@ test("Firefox and Chromium talk in either role", async (context) => {
     assert.deepEqual([...source.errors, ...desk.errors], []);
     await Promise.all([source.page.close(), desk.page.close()]);
   }
+});
+
+test("Firefox sends no part of a file that grows while an earlier one is hashed", async (context) => {
+  const cluster = await startCallCluster(context, 1);
+  const [firefox, chromium] = await Promise.all([launchFirefox(SOURCE.toneHz), launchChromium(REPORTER)]);
+  context.after(() => Promise.all([firefox.close(), chromium.close()]));
+  const desk = await CallPage.openDesk(chromium, cluster);
+  const source = await CallPage.open(firefox, await desk.createLink("Ada"));
+  await source.connectCall(desk, "Ada");
+  const laterPath = join(cluster.directory, "later");
+  for (const [name, length] of /** @type {const} */ ([
+    ["earlier", 1 << 30],
+    ["later", 9 << 20],
+  ])) {
+    await writeFile(join(cluster.directory, name), "");
+    await truncate(join(cluster.directory, name), length);
+    await source.page.setInputFiles("#attachment", join(cluster.directory, name));
+    await desk.waitForText("#messages", name);
+  }
+  await writeFile(laterPath, Buffer.alloc(10 << 20, "a"));
+  await desk.page.locator("li", { hasText: "later" }).getByRole("button", { name: "Receive" }).click();
+  await waitUntil(
+    () => source.page.innerText("#messages"),
+    (text) => text.includes("the file has changed") || text.includes("Delivered"),
+  );
+  assert.doesNotMatch(await source.page.innerText("#messages"), /Delivered/);
 });

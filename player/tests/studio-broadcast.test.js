@@ -162,10 +162,9 @@ test("muting an asker deletes no question, and a refused Lock keeps the key", as
   await studio.waitForText("#unmute-all", "(1)");
   assert.match(await studio.page.innerText("#question-list"), /Who signed it\?[^]*Muted/);
 
-  studio.page.removeAllListeners("dialog");
-  studio.page.once("dialog", (dialog) => dialog.dismiss());
-  await Promise.all([studio.page.waitForEvent("dialog"), studio.pressButton("Lock")]);
-  studio.page.on("dialog", (dialog) => dialog.accept());
+  await studio.pressButton("Lock");
+  await studio.saveScreenshot("lock-question");
+  await studio.page.click("dialog[open] button:text-is('Cancel')");
   await studio.reloadPage();
 });
 

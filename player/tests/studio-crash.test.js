@@ -68,6 +68,40 @@ test("a killed browser keeps the mute, the closed camera, a received question an
   await studio.waitForText("#question-list", "Who signed it?");
 });
 
+test("a crash before a mute is stored resumes muted and without a camera, and a reload keeps both", async (context) => {
+  const cluster = await startStudioCluster(context);
+  const profile = await PersistentBrowser.createProfile(context, EDITOR);
+  let studio = await StudioPage.openStudio(await profile.startBrowser(), cluster);
+  // The write neither completes nor fails.
+  const stallWrites = () =>
+    studio.page.evaluate(() => {
+      IDBObjectStore.prototype.put = () => /** @type {IDBRequest} */ ({});
+      IDBTransaction.prototype.commit = function () {
+        this.oncomplete = null;
+      };
+    });
+  await studio.goLive();
+  await stallWrites();
+  await studio.pressButton("Mute");
+  await studio.page.reload();
+  await studio.waitForText("#gate-explanation", "the microphone muted and the camera on");
+  await studio.pressButton("Go live again");
+  await studio.waitForState("live", "On air");
+  await studio.pressButton("Unmute");
+  await studio.pressAndConfirm("Lock");
+  await studio.waitForText("#gate-explanation", "the microphone on and the camera on");
+  await enterPassphrase(studio, "Your broadcast was interrupted");
+  await studio.waitForState("live", "On air");
+
+  await stallWrites();
+  await studio.pressButton("Mute");
+  studio = await restartBrowser(profile, cluster);
+  await studio.waitForText("#gate-explanation", "the microphone muted and the camera off");
+  await enterPassphrase(studio, "Your broadcast was interrupted");
+  await studio.waitForState("live", "On air");
+  assert.deepEqual(await listDeviceLabels(studio), ["Unmute", "Turn on camera"]);
+});
+
 test("without free storage a question gets no receipt, and a reload does not undo a mute", async (context) => {
   const cluster = await startStudioCluster(context);
   const profile = await PersistentBrowser.createProfile(context, EDITOR);
@@ -100,7 +134,7 @@ test("the session of 0.4.0 is migrated, and opens off air, muted and without a c
   await studio.page.fill("#title", "The budget");
   await studio.goLive();
   await askQuestion(player, "Who signed it?", "has received");
-  await studio.pressButton("Lock");
+  await studio.pressAndConfirm("Lock");
   await studio.waitForState("locked", "Your broadcast was interrupted");
   // The sealed notes depend on the cluster's credential, and their format is that of 0.4.0.
   await studio.page.evaluate(async (url) => {
@@ -142,7 +176,7 @@ test("removing the credential also removes the interrupted broadcast and its tex
   const studio = await StudioPage.openStudio(browser, cluster);
   await studio.page.fill("#title", "The budget");
   await studio.goLive();
-  await studio.pressButton("Lock");
+  await studio.pressAndConfirm("Lock");
   await studio.pressButton("Remove from this browser");
   await studio.waitForState("set-up", "Set up the studio");
   await studio.enterCredential(`${cluster.directory}/publisher.key`, PASSPHRASE);

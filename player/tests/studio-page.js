@@ -79,11 +79,4 @@ export class StudioPage extends CallPage {
     await this.page.reload();
     await this.waitForState("unlocked", "Your broadcast was interrupted");
   }
-
-  /** @param {string} name Saves a screenshot under this name if SCREENSHOT_DIRECTORY is set. */
-  async saveScreenshot(name) {
-    if (process.env.SCREENSHOT_DIRECTORY) {
-      await this.page.screenshot({ path: join(process.env.SCREENSHOT_DIRECTORY, `${name}.png`), fullPage: true });
-    }
-  }
 }

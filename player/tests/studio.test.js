@@ -194,7 +194,7 @@ test("a question behind a full list outlasts a reload, and a crash or a lock nee
     await studio.pressButton("Announce again");
     await studio.waitForState("announced", "Announced");
   };
-  await studio.pressButton("Lock");
+  await studio.pressAndConfirm("Lock");
   await resumeWithPassphrase();
   // The end of the service worker, as in a crash of the browser, leaves only what is stored.
   await studio.reloadPage();

@@ -1,18 +1,19 @@
 // Reads a file as it was when the user chose it. Chromium refuses to read a changed file, but Firefox reads its new bytes.
 
 const BLOCK_LENGTH = 1 << 20;
+const MAX_SMALL_FILE_LENGTH = 8 << 20;
 
-/** Files are hashed one after the other, which bounds the memory and the open files. */
-let lastHashing = Promise.resolve();
+/** Files are hashed in turn, which bounds the memory and the open files. A small one does not wait for a large one. */
+const lastHashings = { small: Promise.resolve(), large: Promise.resolve() };
 
-/** @param {ArrayBuffer} bytes */
+/** @param {BufferSource} bytes */
 async function hashBytes(bytes) {
   return new Uint8Array(await crypto.subtle.digest("SHA-256", bytes)).join();
 }
 
 export class OutgoingFile {
   #isClosed = false;
-  /** @type {string[]} It lacks the blocks from the first unreadable one on. */
+  /** @type {string[]} It stays empty unless the whole file was read, at the length that it had when it was chosen. */
   #digests = [];
   #block = { index: -1, bytes: new ArrayBuffer(0) };
   #hashing;
@@ -21,7 +22,8 @@ export class OutgoingFile {
   /** @param {File} file */
   constructor(file) {
     this.#file = file;
-    this.#hashing = lastHashing = lastHashing.then(() => this.#hashBlocks()).catch(() => {});
+    const queue = file.size > MAX_SMALL_FILE_LENGTH ? "large" : "small";
+    this.#hashing = lastHashings[queue] = lastHashings[queue].then(() => this.#hashBlocks()).catch(() => {});
   }
 
   /**
@@ -33,7 +35,7 @@ export class OutgoingFile {
     const index = Math.floor(start / BLOCK_LENGTH);
     if (index !== this.#block.index) {
       await this.#hashing;
-      const bytes = await this.#readBlock(index);
+      const bytes = await this.#file.slice(index * BLOCK_LENGTH, (index + 1) * BLOCK_LENGTH).arrayBuffer();
       if ((await hashBytes(bytes)) !== this.#digests[index]) {
         throw new Error(`block ${index} of the file has changed`);
       }
@@ -46,19 +48,29 @@ export class OutgoingFile {
     this.#isClosed = true;
   }
 
+  /** Reads the file as a stream, because a slice ends at the original size and so hides that the file has grown. */
   async #hashBlocks() {
-    while (!this.#isClosed && this.#digests.length * BLOCK_LENGTH < this.#file.size) {
-      this.#digests.push(await hashBytes(await this.#readBlock(this.#digests.length)));
+    const { size } = this.#file;
+    const [reader, block] = [this.#file.stream().getReader(), new Uint8Array(Math.min(size, BLOCK_LENGTH))];
+    const digests = [];
+    for (let length = 0; ;) {
+      const { value: chunk } = await reader.read();
+      if (!chunk) {
+        this.#digests = length === size ? digests : [];
+        return;
+      }
+      if (this.#isClosed || length + chunk.length > size) {
+        return reader.cancel();
+      }
+      for (let offset = 0; offset < chunk.length;) {
+        const start = length % BLOCK_LENGTH;
+        const part = chunk.subarray(offset, offset + BLOCK_LENGTH - start);
+        block.set(part, start);
+        [offset, length] = [offset + part.length, length + part.length];
+        if (length % BLOCK_LENGTH === 0 || length === size) {
+          digests.push(await hashBytes(block.subarray(0, start + part.length)));
+        }
+      }
     }
-  }
-
-  /** @param {number} index */
-  async #readBlock(index) {
-    const slice = this.#file.slice(index * BLOCK_LENGTH, (index + 1) * BLOCK_LENGTH);
-    const bytes = await slice.arrayBuffer();
-    if (bytes.byteLength !== slice.size) {
-      throw new Error(`block ${index} of the file has ${bytes.byteLength} bytes instead of ${slice.size}`);
-    }
-    return bytes;
   }
 }

@@ -4,6 +4,7 @@
 /** @import { WorkerClient } from "../rpc.js" */
 /** @import { CredentialStore } from "./store.js" */
 
+import { askQuestion } from "../call/dialog.js";
 import { reloadWithoutWarning } from "../call/leaving.js";
 import { findObstacle } from "../call/states.js";
 import { getElement, setShown, setText, takeFragment } from "../dom.js";
@@ -79,7 +80,8 @@ export class CredentialGate {
     };
     getElement("lock", HTMLElement).onclick = async () => {
       // The browser's own question would come after the key is discarded, and the page never learns its answer.
-      if (dispatchEvent(new Event("beforeunload", { cancelable: true })) || confirm(LOCK_QUESTION)) {
+      const losesNothing = dispatchEvent(new Event("beforeunload", { cancelable: true }));
+      if (losesNothing || (await askQuestion(LOCK_QUESTION, "Lock the page", { isShareable: true }))) {
         await page.discardHeldKey?.();
         reloadWithoutWarning();
       }

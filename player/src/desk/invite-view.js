@@ -6,6 +6,7 @@
 /** @import { methods } from "./worker.js" */
 
 import { guardButton, isRepeatedClick } from "../call/click-guard.js";
+import { askQuestion } from "../call/dialog.js";
 import { LinkView } from "../credential/link-view.js";
 import { readRecordFile } from "../credential/record-file.js";
 import { createElement, getElement, setText } from "../dom.js";
@@ -140,13 +141,15 @@ export class InviteView {
     const createButton = (/** @type {string} */ label, /** @type {() => Promise<unknown>} */ change) =>
       guardButton(createElement("button", { ariaLabel: `${label} ${name}` }, label), () => this.#applyChange(change));
     const renameInvite = async () => {
-      const newName = prompt("The invite’s new name", name)?.trim();
+      const field = /** @type {HTMLInputElement} */ (this.#nameField.cloneNode());
+      Object.assign(field, { id: "", value: name });
+      const newName = (await askQuestion("The invite’s new name", "Rename", { field })) && field.value.trim();
       await (newName && newName !== name && this.#worker.callMethod("renameInvite", name, newName));
     };
     const period = this.isTrial ? "until the trial is opened again" : "for good";
+    const question = `Revoke the invite “${name}”? Its link stops working ${period}, and a call under it ends.`;
     const revokeInvite = async () =>
-      confirm(`Revoke the invite “${name}”? Its link stops working ${period}, and a call under it ends.`) &&
-      this.#worker.callMethod("revokeInvite", name);
+      (await askQuestion(question, "Revoke")) && this.#worker.callMethod("revokeInvite", name);
     const buttons = createElement(
       "div",
       { className: "buttons" },

@@ -3,6 +3,7 @@
 /** @import { CallStateEvent, PartyEvent } from "../call/messages.js" */
 /** @import { methods } from "./worker.js" */
 
+import { askQuestion, closeDialog } from "../call/dialog.js";
 import { CallPanel } from "../call/panel.js";
 import { findObstacle } from "../call/states.js";
 import { decodeEscapes, getElement, setShown, takeFragment } from "../dom.js";
@@ -71,7 +72,13 @@ async function openLink(text) {
     panel.isConnected ? "This call ends." : "",
     panel.chat.hasReceivedFile ? "The received files are removed from this page." : "",
   ].filter(Boolean);
-  if (!isSameInvite && losses.length > 0 && !confirm(`Open the new link? ${losses.join(" ")}`)) {
+  const question = `Open the new link? ${losses.join(" ")}`;
+  closeDialog();
+  if (
+    !isSameInvite &&
+    losses.length > 0 &&
+    !(await askQuestion(question, "Open the new link", { isShareable: true }))
+  ) {
     return;
   }
   const currentLinkIndex = ++linkIndex;

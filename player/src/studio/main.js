@@ -16,7 +16,7 @@ import { getHeldKey, setHeldKey } from "./held-key.js";
 import { Notes } from "./notes.js";
 import { Program } from "./program.js";
 import { QuestionView } from "./question-view.js";
-import { hasStorageFailure, loadSession, session, updateSession } from "./session.js";
+import { hasStorageFailure, loadSession, session, startRun, updateSession } from "./session.js";
 import { STATE_TEXTS, describeError, describeInterruption } from "./states.js";
 import { StatusView } from "./status-view.js";
 import { TextView } from "./text-view.js";
@@ -74,7 +74,7 @@ async function openStudio(resumes) {
   }
   guest.callUrl = gate.callUrl;
   await worker.callMethod("setMixPort", /** @type {MessagePort} */ (devices.audio?.createMixPort()));
-  await notes.loadNotes();
+  await Promise.all([notes.loadNotes(), startRun()]);
   devices.setInCall(true);
   if (resumes && interrupted.mode !== "idle") {
     devices.openChoices(interrupted.devices);

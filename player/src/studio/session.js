@@ -8,6 +8,8 @@ import { hasSessionMarker, setSessionMarker } from "./session-marker.js";
 
 const SESSION_KEY = "session";
 const NOTES_KEY = "notes";
+/** The devices at a page's exit, in `localStorage`, whose writes are synchronous. A crash leaves none for its `runId`. */
+const EXIT_KEY = "exit";
 /** An older broadcast is not offered for continuation. */
 const MAX_INTERRUPTION_MS = 3_600_000;
 /** An unchanged session is stored again after this long, which renews its `saveTime`. */
@@ -19,6 +21,7 @@ const SAVE_INTERVAL_MS = 60_000;
  * @property {DeviceChoices} devices
  * @property {"idle" | "announced" | "live"} mode
  * @property {number} saveTime
+ * @property {string} [runId] It changes whenever the studio is opened.
  * @property {number} [liveTime] When the editor went live.
  * @property {number} [incarnationNumber] Of this studio's newest publisher, which the next one may replace.
  */
@@ -42,31 +45,56 @@ export function hasStorageFailure() {
   return failedKeys.size > 0;
 }
 
-/** Returns version 1, which is in `localStorage` together with the notes. */
-function loadVersion1() {
+/** @param {string} key */
+function loadLocalValue(key) {
   try {
-    return JSON.parse(localStorage.getItem(SESSION_KEY) ?? "null");
+    return JSON.parse(localStorage.getItem(key) ?? "null");
   } catch {
     return undefined;
+  }
+}
+
+function recordExit() {
+  try {
+    localStorage.setItem(EXIT_KEY, JSON.stringify({ runId: session.runId, devices: session.devices }));
+  } catch {
+    // The next page treats this exit as a crash.
   }
 }
 
 /** Fills `session` and `loadedNotes`. Throws the name of a state. */
 export async function loadSession() {
   const [credential, stored, notes] = await Promise.all([loadRecord(), loadRecord(SESSION_KEY), loadRecord(NOTES_KEY)]);
-  const { sealedNotes, ...version1 } = loadVersion1() ?? {};
+  // Version 1 is in `localStorage`, together with the notes.
+  const { sealedNotes, ...version1 } = loadLocalValue(SESSION_KEY) ?? {};
   Object.assign(session, stored ?? version1, { version: 2 });
   loadedNotes = notes?.sealedNotes ?? sealedNotes ?? "";
   // A crash loses the last changes of version 1, and a held key proves that there was none. An idle one resumed nothing.
   const isCurrent = stored
     ? await hasSessionMarker()
     : version1.mode === "idle" || (version1.mode && (await getHeldKey()));
-  if (!isCurrent && (credential || stored || version1.mode)) {
-    Object.assign(session, { mode: "idle", devices: { ...session.devices, isMuted: true, videoKind: undefined } });
-  }
   if (Date.now() >= session.saveTime + MAX_INTERRUPTION_MS) {
     session.mode = "idle";
   }
+  const closedDevices = { ...session.devices, isMuted: true, videoKind: undefined };
+  const exit = loadLocalValue(EXIT_KEY);
+  if (!isCurrent && (credential || stored || version1.mode)) {
+    Object.assign(session, { mode: "idle", devices: closedDevices });
+  } else if (stored?.runId && stored.runId === exit?.runId) {
+    session.devices = exit.devices;
+  } else if (stored && session.mode !== "idle") {
+    // The crash may have come before the write of a mute, and a resumed broadcast shows no preview first.
+    session.devices = closedDevices;
+  }
+}
+
+/** Makes earlier exits obsolete, and records this page's. No device may be opened before it returns. */
+export async function startRun() {
+  await updateSession({ runId: crypto.randomUUID() });
+  if (loadLocalValue(EXIT_KEY)) {
+    localStorage.removeItem(EXIT_KEY);
+  }
+  addEventListener("pagehide", recordExit);
 }
 
 /**

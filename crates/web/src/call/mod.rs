@@ -239,7 +239,7 @@ impl CallParty {
         let event = match event {
             CallEvent::Frame(frame) | CallEvent::TransferFrame { frame, .. } => {
                 let (now, had_refused) = (self.driver.get_now(), self.receipts.has_refused());
-                self.receipts.record_frame(now.instant, &frame);
+                self.receipts.record_frame(&frame);
                 if self.receipts.has_refused() {
                     if !had_refused {
                         self.node.hang_up(now);
