@@ -23,13 +23,21 @@ as long as its lead, and at most a day.
 A model tester of that fix found that the limit of a day made a removal miss a lost ticket, on a rolled-back roster whose clock was three days old.
 Such a removal is stored, but exits with 3 and names the clocks. Test: `removal_is_stored_but_not_confirmed_if_the_roster_is_days_behind`.
 
-**Open.** A model that tested the removal records found two more faults, which 0.4.0 has too. Each has a test that is expected to fail.
+A model that tested the removal records found two more faults, which 0.4.0 has too.
 
-- A removal is dated by the command's clock, up to a day ahead of the roster's. A renewal that follows it within that offset is answered with `lapsed`, also when
-  it is resent later. The record could take the roster's time instead. Test: `renewal_undoes_an_earlier_removal_from_a_fast_clock`.
-- An instance of the membership service keeps its fast clock if a single roster node agrees with it, as one on the same host does. After a lapse there, other instances
-  answer 503 `clock_mismatch` for the renewed member until the offset has nearly passed. `get_corrected_time` could use the median of the nodes.
-  Test: `renewal_undoes_a_lapse_from_a_roster_host_with_a_fast_clock`.
+**A shared fast clock.** An instance of the membership service kept its fast clock if a single roster node agreed with it, as one on the same host does. After a lapse there, other instances
+answered 503 `clock_mismatch` for the renewed member. `get_corrected_time` now uses the median of the nodes that have answered, so the fault remains only while just two have.
+Test: `renewal_undoes_a_lapse_from_a_roster_host_with_a_fast_clock`.
+
+**Open: a command's fast clock.** A removal is dated by the command's clock, up to a day ahead of the roster's. A renewal that follows it within that offset is answered with `lapsed`, also when
+it is resent later (`renewal_undoes_an_earlier_removal_from_a_fast_clock`). Taking the roster's time would be no fix, because two histories give the command and the roster the same inputs:
+
+| The command's clock is 600 s ahead of the roster's, because | An activation that is dated 3 s after the roster's time | Right answer |
+| --- | --- | --- |
+| The command's is fast | Followed the removal | `active` |
+| The roster's is slow, as after a rollback | Preceded it by 597 s, and was delayed | `lapsed` |
+
+Only the service's clock differs, and no guarantee may depend on that. So the removal wins.
 
 One of these tests failed once under load with `faketime: sem_open: File exists`. The semaphore is named after the process ID, and a killed process can leave it behind.
 All tests with a shifted clock now preload the library, and retry the query for its path.

@@ -22,11 +22,11 @@ A model that tested the fix then found these:
 | A second loss with a running publisher lapsed every member | The revocation of the earlier serials is marked as readmitted too, and `sync` reads that mark |
 | Events before the lists discarded a readmission, and a list before the events removed a renewed member | Lists restore removals and readmissions as records with their original times, instead of removing anew |
 
-It also found that the upgrade voids members' links and tickets from before a loss that 0.4.0 has recovered. That stays: the replaced ones are among them, and nothing tells them apart.
+It also found that the upgrade voids members' links and tickets from before a loss that 0.4.0 has recovered. That stays for links: the replaced ones are among them, and nothing tells them apart.
 
 **Tests.** `membership::recovery`, the model's `recovery_in_any_order_keeps_every_property`, `feed_revokes_the_links_from_before_an_accepted_loss` and
 `membership_credential_reads_a_gap_serial_that_it_cannot_write_back`.
 
-**Open.** On a roster that 0.4.0 has recovered from a data loss, the first request for an active member's link after the upgrade voids that member's working
-imported ticket, as described above. The expected failure `imported_ticket_stays_valid_on_a_roster_that_release_0_4_has_recovered` shows it. It writes the activation
-directly, and does not run 0.4.0.
+**A request for a link voided an imported ticket** on a roster that 0.4.0 had recovered, because every request of a member with an activation revoked the serials from before the loss.
+That guaranteed nothing, since the request may never come. Now only an event or a replacement revokes them, as the recovery's resent event does. So a ticket that was replaced before such a loss plays
+until the member's next event, as it did under 0.4.0. `imported_ticket_stays_valid_on_a_roster_that_release_0_4_has_recovered` writes the activation directly, and does not run 0.4.0.

@@ -35,6 +35,10 @@ All paths of two tasks, of those races and of the recovery run in CI, with rando
 **A check of the real programs** ran three instances, with clocks that were right, 40 s ahead and 15 minutes behind, while they, roster nodes and commands were killed and paused.
 Real viewers tried every link. It found no wrong answer or link, and in 20 s with 0.4.0 it found 21 answers with a void link that played, and 34 refusals of active members.
 
+**A review of the model**, by a model that had not written it, compared its properties with their first version. Only one had changed: a holder may have the state `Removed` if the issued serial exceeds the register's.
+That is as strict only if everything that lists holders reads both. `sync` did, but `Admin::list_holders` did not, and now does (`sync_removes_a_holder_whose_register_says_removed`).
+An activation that is dated after a removal and not yet recorded at its start may outrank it, even if it was sent first; the roster cannot tell that from a later one. `subscriber readmit` is not modeled.
+
 The model has one register for each field. It omits the quorums, aliases, expiries, a full roster and a loss during a request.
 
 ## Cost

@@ -151,8 +151,10 @@ impl Planner {
             announcements.push(Replacement.create_entry(time));
         }
         // A data loss may have dropped a lapse or replacement before the latest activation, so the earlier serials are revoked.
+        // Only an event does that. A roster that the release 0.4.0 has recovered gets none, and its members keep their tickets.
         let (activation_time, gap_serial) = (record.get_value(Activation), record.get_value(GapSerial));
-        let lost_serial = if activation_time > 0 { gap_serial.saturating_sub(1) } else { 0 };
+        let lost_serial =
+            if activation_time > 0 && self.operation != Operation::GetLink { gap_serial.saturating_sub(1) } else { 0 };
         let bound = record.get_removal_record().get_bound();
         let revoked_serial = register.revoked_serial.max(bound).0.max(record.get_removed_serial()).max(lost_serial);
         let exceeded_serial = revoked_serial.max(record.get_value(RevocableSerial));

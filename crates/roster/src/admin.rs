@@ -160,12 +160,13 @@ impl AdminNode {
         self.received_trust.manifest()
     }
 
-    /// Returns `now.wall`, unless it is ahead of or behind every node that has
-    /// answered a read: then it is the nearest node's time. So one wrong clock among this host and two nodes has no effect.
+    /// Returns `now.wall`, unless it is ahead of or behind most nodes that have answered a read: then it is the nearest
+    /// median of their times. So one wrong clock has no effect among two nodes, nor among three if this host shares it.
     pub fn get_corrected_time(&self, now: Now) -> UnixTime {
-        let times =
-            || self.node_times.values().map(|time| time.wall.0.saturating_add((now.instant - time.instant).as_secs()));
-        match (times().min(), times().max()) {
+        let get_time = |time: &Now| time.wall.0.saturating_add((now.instant - time.instant).as_secs());
+        let mut times = Vec::from_iter(self.node_times.values().map(get_time));
+        times.sort_unstable();
+        match (times.get(times.len().saturating_sub(1) / 2).copied(), times.get(times.len() / 2).copied()) {
             (Some(min_time), _) if now.wall.0 < min_time => UnixTime(min_time),
             (_, Some(max_time)) if now.wall.0 > max_time.saturating_add(NODE_TIME_ERROR_S) => UnixTime(max_time),
             _ => now.wall,

@@ -21,7 +21,7 @@ impl Admin {
         self.roster.write_registers(self.timeout, channel, entries).await
     }
 
-    /// Returns this host's time, unless it differs from that of every roster node that has answered a read: then the nearest node's.
+    /// Returns this host's time, unless it differs from that of most roster nodes that have answered a read: then their median.
     pub async fn get_roster_time(&self) -> Result<UnixTime, AdminError> {
         Ok(UnixTime(self.roster.get_corrected_time().await?.as_secs()))
     }

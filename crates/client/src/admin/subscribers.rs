@@ -7,7 +7,7 @@ use blindrelay_proto::{Serial, StreamId, SubscriberId, TicketFile, UnixTime, Ver
 
 use super::roster::Aliased;
 use super::tickets::{Batch, TicketRequest};
-use super::{Admin, AdminError, Holders, Register, Subscriber, SubscriberState};
+use super::{Admin, AdminError, Holders, MemberField, Register, Subscriber, SubscriberState};
 
 /// The result of [`Admin::create_tickets`]. After [`Admin::restore_registers`] with `gap_serial` and `registers`, a
 /// removal voids the tickets, whatever the roster has lost.
@@ -119,7 +119,21 @@ impl Admin {
 
     /// Returns the pseudonyms of everyone who may hold a valid ticket, by the roster's record.
     pub async fn list_holders(&self, channel: StreamId) -> Result<Holders, AdminError> {
-        self.roster.list_holders(self.timeout, &self.resolve_channel(channel)).await
+        let (aliased_channel, start_time) = (self.resolve_channel(channel), MemberField::InvertedStartTime);
+        let (mut holders, start_times) = tokio::try_join!(
+            self.roster.list_holders(self.timeout, &aliased_channel),
+            self.read_registers(start_time.get_table(channel), vec![start_time.get_key(SubscriberId([0; 16]))])
+        )?;
+        // With a membership service, a removal that was delayed past an activation can leave a valid link.
+        if start_times[0] != Register::default() {
+            let mut ids = self.list_recorded_ids(channel).await?;
+            ids.retain(|id| holders.subscribers.binary_search_by_key(id, |(id, _)| *id).is_err());
+            let registers = self.read_subscriber_registers(channel, ids.clone()).await?;
+            let unsettled = ids.into_iter().zip(registers).filter(|(_, it)| it.state == SubscriberState::Removing);
+            holders.subscribers.extend(unsettled.map(|(id, _)| (id, SubscriberState::Unknown)));
+            holders.subscribers.sort_unstable();
+        }
+        Ok(holders)
     }
 
     /// States that `names` include every ticket holder of whom the roster has no record, so that
@@ -189,8 +203,11 @@ impl Admin {
         let ids = self.resolve_names(subscribers)?;
         let canonical_ids: Vec<_> = ids.iter().map(|id| id.canonical).collect();
         self.roster.resume_interrupted_removals(self.timeout, channel, canonical_ids.clone(), is_readmission).await?;
+        if is_readmission {
+            self.roster.check_readmission_time(self.timeout, channel, canonical_ids.clone()).await?;
+        }
+        let announced = self.announce_expiry(channel, canonical_ids, expiry, is_readmission).await?;
         let issuances = if is_readmission {
-            self.roster.check_readmission_time(self.timeout, channel, canonical_ids).await?;
             self.roster.readmit_subscribers(self.timeout, &aliased_channel, &ids).await?
         } else {
             self.roster.issue_serials(self.timeout, &aliased_channel, &ids).await?
@@ -208,8 +225,8 @@ impl Admin {
         }
         let min_serial = self.roster.reserve_min_serial(self.timeout, channel, &issued, &readmitted_ids).await?;
         self.roster.record_own_keys(self.timeout, channel, own_keys).await?;
-        // First tickets are recorded too, because a concurrent issue may also have read `Absent`.
-        self.roster.record_renewals(self.timeout, channel, self.get_signing_key(), &issued, expiry, false).await?;
+        let unannounced = Vec::from_iter(issued.iter().filter(|subscriber| !announced.contains(subscriber)).copied());
+        self.roster.record_renewals(self.timeout, channel, self.get_signing_key(), &unannounced, expiry, false).await?;
         let requests = subscribers.iter().zip(ids).zip(issuances).map(|((subscriber, id), issuance)| {
             let serial = issuance.serial?.max(min_serial);
             Some(TicketRequest { id: id.canonical, serial, public_key: subscriber.public_key })
@@ -225,6 +242,25 @@ impl Admin {
             recorded_ids,
             tickets: batch.sign_tickets().await?,
         })
+    }
+
+    /// Records `expiry` for those of `ids` who are about to become active, and returns them with their next serials.
+    /// The membership service would give an active subscriber without an expiry a link without a limit.
+    async fn announce_expiry(
+        &self,
+        channel: StreamId,
+        ids: Vec<SubscriberId>,
+        expiry: UnixTime,
+        is_readmission: bool,
+    ) -> Result<BTreeSet<(SubscriberId, Serial)>, AdminError> {
+        let registers = self.read_registers(channel, ids.clone()).await?;
+        let becomes_active = |(_, register): &(_, Register)| {
+            register.state == SubscriberState::Absent || (is_readmission && register.state.requires_readmission())
+        };
+        let subscribers = ids.into_iter().zip(registers).filter(becomes_active);
+        let subscribers = Vec::from_iter(subscribers.map(|(id, register)| (id, register.get_next_serial())));
+        self.roster.record_renewals(self.timeout, channel, self.get_signing_key(), &subscribers, expiry, false).await?;
+        Ok(subscribers.into_iter().collect())
     }
 
     pub(super) async fn create_batch(

@@ -1,9 +1,9 @@
 //! The commands' removals and tickets beside the service, and what a member costs the roster.
 
-use blindrelay_client::admin::{MemberField, Register};
-use blindrelay_client::store::{PrivateKey, Record};
+use blindrelay_client::admin::{MemberField, Register, SubscriberState};
+use blindrelay_client::store::{CredentialFile, PrivateKey, Record, SubscriberList};
 use blindrelay_net::{Socket, get_now};
-use blindrelay_proto::{Serial, StreamId, SubscriberId};
+use blindrelay_proto::{Serial, StreamId, SubscriberId, UnixTime};
 use blindrelay_roster::RosterConfig;
 use blindrelay_roster::server::{ServerConfig, ServerHandle};
 use serde_json::json;
@@ -95,8 +95,8 @@ fn renewals_and_replacements_add_no_entries() {
     assert_eq!(count_entries_after_cycle(100), count_entries_after_cycle(200));
 }
 
-#[test]
-fn full_roster_applies_every_lapse_and_removal() {
+/// Returns a cluster whose roster has room for 100 entries, the last 10 only for removals, and the function that stops that.
+fn start_small_roster() -> (Cluster, impl FnOnce()) {
     let mut cluster = Cluster::create(1, 1);
     cluster.run_command("credential create membership --channel news");
     cluster.write_file("membership.tokens", TOKEN);
@@ -108,23 +108,65 @@ fn full_roster_applies_every_lapse_and_removal() {
     let (socket, handle) = (Socket::bind(node.address).unwrap(), ServerHandle::default());
     let server_handle = handle.clone();
     let server = std::thread::spawn(move || blindrelay_roster::server::run(config, socket, &server_handle));
-    let fill_roster = |entry_count| {
-        let create_entry = |index| (SubscriberId([index as u8; 16]), Register::removed(Serial(1)));
-        let entries = (count_entries(&cluster)..entry_count).map(create_entry).collect();
-        block_on(admin.write_registers(StreamId([9; 16]), entries)).unwrap();
-    };
+    (cluster, move || {
+        handle.stop();
+        server.join().unwrap().unwrap();
+    })
+}
 
+fn fill_roster(cluster: &Cluster, entry_count: u64) {
+    let create_entry = |index| (SubscriberId([index as u8; 16]), Register::removed(Serial(1)));
+    let entries = (count_entries(cluster)..entry_count).map(create_entry).collect();
+    block_on(connect_admin(cluster, "administrator.key").write_registers(StreamId([9; 16]), entries)).unwrap();
+}
+
+/// The full roster stops the command after its first new entry.
+#[test]
+fn link_during_a_first_issue_does_not_outlast_the_ticket() {
+    let (cluster, stop_roster) = start_small_roster();
+    let service = Instance::start(&cluster, "");
+    service.process.wait_for_stderr("serving");
+    issue_ticket(&cluster, "add", "ben");
+    fill_roster(&cluster, 89);
+    assert_ne!(cluster.run_to_exit("subscriber add ada@example.org --channel news --valid-for 5h").0, 0);
+    let (_, body) = service.post_json("link", json!({ "email": "ada@example.org" }));
+    assert_eq!(body["code"], "unknown_member", "a subscriber without an expiry has got a link");
+    stop_roster();
+}
+
+#[test]
+fn sync_limits_the_link_for_a_ticket_of_release_0_2() {
+    let cluster = start_cluster(1);
+    let admin = connect_admin(&cluster, "administrator.key");
+    let register = Register { revoked_serial: Serial(0), state: SubscriberState::Active };
+    let entries = vec![(admin.list_pseudonyms("ada@example.org").unwrap()[0], register)];
+    block_on(admin.write_registers(admin.get_channel("news"), entries)).unwrap();
+    let credential = CredentialFile::load(cluster.get_path("administrator.key")).unwrap();
+    let (mut list, expiry_s) = (SubscriberList::new(credential.organization, "news".into()), get_now().wall.0 + 3600);
+    list.insert_entry("ada@example.org").expiry = Some(UnixTime(expiry_s));
+    cluster.write_file("news.subscribers", &*list.to_sealed_text(&credential.derive_list_key()));
+
+    cluster.run_command(&crate::recovery::prepare_sync(&cluster, "ada", ""));
+    let (_, body) = Instance::start(&cluster, "").post_json("link", json!({ "email": "ada@example.org" }));
+    let expiry = humantime::parse_rfc3339(body["expiry"].as_str().unwrap()).unwrap();
+    assert_eq!(expiry.duration_since(std::time::UNIX_EPOCH).unwrap().as_secs(), expiry_s);
+}
+
+#[test]
+fn full_roster_applies_every_lapse_and_removal() {
+    let (cluster, stop_roster) = start_small_roster();
+    let admin = connect_admin(&cluster, "administrator.key");
     let service = Instance::start(&cluster, "");
     service.process.wait_for_stderr("serving");
     let names = ["reserve", "new", "replaced", "removed", "early"];
     names.iter().for_each(|name| _ = service.set_status(name, "active", 100));
     service.replace_link("replaced", 100).unwrap();
     service.set_status("early", "active", get_now().wall.0 + 300);
-    fill_roster(90);
+    fill_roster(&cluster, 90);
     let request = json!({ "email": "unknown@example.org", "status": "active", "event_time": 100 });
     assert_eq!(service.post_json("status", request).1["code"], "roster_full");
     assert_eq!(service.set_status("reserve", "lapsed", 200), "lapsed");
-    fill_roster(100);
+    fill_roster(&cluster, 100);
     assert!(service.get_link("new").is_ok());
     for name in ["new", "new", "replaced"] {
         assert_eq!(service.set_status(name, "lapsed", 200), "lapsed", "{name}");
@@ -135,8 +177,7 @@ fn full_roster_applies_every_lapse_and_removal() {
         let states = block_on(admin.read_states(admin.get_channel("news"), &[format!("{name}@example.org")]));
         assert_eq!(states.unwrap(), [blindrelay_client::admin::SubscriberState::Removed], "{name}");
     }
-    handle.stop();
-    server.join().unwrap().unwrap();
+    stop_roster();
 }
 
 /// A command that was delayed past an activation has revoked less than the link's serial.
@@ -150,6 +191,10 @@ fn sync_removes_a_holder_whose_register_says_removed() {
         let entries = vec![(field.get_key(id), field.create_entry(value).1)];
         block_on(admin.write_registers(field.get_table(channel), entries)).unwrap();
     }
+    let service = Instance::start(&cluster, "");
+    service.process.wait_for_stderr("serving");
+    let holders = block_on(admin.list_holders(channel)).unwrap().subscribers;
+    assert!(holders.contains(&(id, SubscriberState::Unknown)), "the listing omits the holder of a valid link");
     assert_eq!(cluster.run_json(&crate::recovery::prepare_sync(&cluster, "ben", "--yes"))["removed_count"], 1);
     assert!(block_on(admin.read_registers(channel, vec![id])).unwrap()[0].revoked_serial >= Serial(7));
 }

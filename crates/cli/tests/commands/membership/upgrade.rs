@@ -73,9 +73,7 @@ fn members_of_release_0_4_keep_their_statuses_and_links() {
     }
 }
 
-/// An open bug: journal/bug-links-after-data-loss.md.
 #[test]
-#[should_panic(expected = "the request for a link has voided the imported ticket")]
 fn imported_ticket_stays_valid_on_a_roster_that_release_0_4_has_recovered() {
     let mut cluster = start_cluster(1);
     issue_ticket(&cluster, "add", "ada");
@@ -90,8 +88,14 @@ fn imported_ticket_stays_valid_on_a_roster_that_release_0_4_has_recovered() {
 
     let (service, mut publisher) = (Instance::start(&cluster, ""), cluster.start_publisher("--video-kbps 0"));
     assert!(is_ticket_admitted(&cluster, "ada"));
-    service.get_link("ada").unwrap();
+    let link = service.get_link("ada").unwrap();
+    publisher.terminate();
+    publisher = cluster.start_publisher("--video-kbps 0");
+    assert!(is_ticket_admitted(&cluster, "ada"), "the request for a link has voided the imported ticket");
+
+    // The recovery's resent event still voids the tickets that a lost lapse or replacement may have voided.
+    service.set_status("ada", "active", 100);
     publisher.terminate();
     let _publisher = cluster.start_publisher("--video-kbps 0");
-    assert!(is_ticket_admitted(&cluster, "ada"), "the request for a link has voided the imported ticket");
+    assert_eq!([is_ticket_admitted(&cluster, "ada"), is_link_admitted_now(&cluster, &link)], [false, true]);
 }

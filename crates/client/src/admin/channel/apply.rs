@@ -9,7 +9,7 @@ use super::overridden::{repeat_overridden_removals, restore_member_fields};
 use super::removal::remove_names;
 use super::session::{ChannelAdmin, LOCK_TIMEOUT};
 use super::sync_plan::SyncPlan;
-use super::validity::restore_ticket_expiries;
+use super::validity::{record_migrated_expiries, restore_ticket_expiries};
 use crate::store::SubscriberList;
 
 /// Makes the removals of `plan`, restores what the roster has lost, and commits the new tickets with `expiry` to `sink`.
@@ -37,6 +37,10 @@ pub async fn apply_plan<'a>(
     }
     if plan.is_recovery {
         restore_ticket_expiries(admin, list, &names[..plan.member_count], comparison)
+            .await
+            .with_outcome(TicketsPending)?;
+    } else {
+        record_migrated_expiries(admin, list, &names[..plan.member_count], comparison)
             .await
             .with_outcome(TicketsPending)?;
     }

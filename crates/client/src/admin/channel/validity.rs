@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use blindrelay_net::get_now;
-use blindrelay_proto::{Serial, Trust, UnixTime};
+use blindrelay_proto::{Serial, SubscriberId, Trust, UnixTime, VerifyingKey};
 use futures_util::future::try_join_all;
 
 use self::ListedState::{Expired, IssuerRevoked, Unverified};
@@ -155,6 +155,24 @@ pub(super) async fn find_expired_names<'a>(
     Ok((expired_names, unverified_names))
 }
 
+/// Records the expiries of the tickets that the releases up to 0.2.0 issued to `names`, the leading names of `comparison`.
+/// They go under the serial 0, by which the membership service limits a link if it finds no other expiry.
+pub(super) async fn record_migrated_expiries(
+    admin: &Admin,
+    list: &SubscriberList,
+    names: &[&str],
+    comparison: &Comparison,
+) -> Result<(), AdminError> {
+    let mut groups = ExpiryGroups::new();
+    for (name, record) in names.iter().zip(&comparison.records) {
+        let expiry = list.find_entry(name).and_then(get_migrated_expiry);
+        if let Some(expiry) = expiry.filter(|_| record.standing == Standing::Active) {
+            groups.entry((None, expiry)).or_default().push((record.id, Serial(0)));
+        }
+    }
+    restore_groups(admin, list, groups).await.or_else(|error| if error.is_roster_full() { Ok(()) } else { Err(error) })
+}
+
 /// Records the list's tickets from before a data loss as renewals, for those of `names` who have had an issue since:
 /// that issue may have passed for a first one. All are also recorded under the serial 0, by which the membership service
 /// limits a link if it finds no other expiry. `names` are the leading names of `comparison`.
@@ -168,7 +186,7 @@ pub(super) async fn restore_ticket_expiries(
     let holders: Vec<_> = active.filter_map(|(name, record)| Some((list.find_entry(name)?, record))).collect();
     let ids = holders.iter().map(|(_, record)| record.id).collect();
     let gap_issues = admin.read_gap_issues(list.get_channel(), ids).await?;
-    let mut groups: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    let mut groups = ExpiryGroups::new();
     for ((entry, record), gap_issue) in holders.into_iter().zip(gap_issues) {
         let tickets =
             entry.tickets.iter().map(|ticket| (ticket.serial, ticket.expiry, list.issuers.get(ticket.issuer_index)));
@@ -183,6 +201,13 @@ pub(super) async fn restore_ticket_expiries(
             }
         }
     }
+    restore_groups(admin, list, groups).await
+}
+
+/// Subscribers with the serials of their renewals, by issuer and expiry.
+type ExpiryGroups<'a> = BTreeMap<(Option<&'a VerifyingKey>, UnixTime), Vec<(SubscriberId, Serial)>>;
+
+async fn restore_groups(admin: &Admin, list: &SubscriberList, groups: ExpiryGroups<'_>) -> Result<(), AdminError> {
     for chunk in Vec::from_iter(groups).chunks(MAX_CONCURRENT_GROUP_COUNT) {
         let restorations = chunk.iter().map(|((issuer, expiry), subscribers)| {
             admin.restore_renewals(list.get_channel(), *issuer, subscribers, *expiry)
