@@ -1,11 +1,12 @@
 //! The commands' removals and tickets beside the service, and what a member costs the roster.
 
-use blindrelay_client::admin::{MemberField, Register, SubscriberState};
+use blindrelay_client::admin::{MemberField, Register, Subscriber, SubscriberState};
 use blindrelay_client::store::{CredentialFile, PrivateKey, Record, SubscriberList};
 use blindrelay_net::{Socket, get_now};
 use blindrelay_proto::{Serial, StreamId, SubscriberId, UnixTime};
 use blindrelay_roster::RosterConfig;
 use blindrelay_roster::server::{ServerConfig, ServerHandle};
+use blindrelay_roster::storage::DiskStorage;
 use serde_json::json;
 
 use super::client::{Instance, TOKEN, block_on, connect_admin, start_cluster};
@@ -95,43 +96,24 @@ fn renewals_and_replacements_add_no_entries() {
     assert_eq!(count_entries_after_cycle(100), count_entries_after_cycle(200));
 }
 
-/// Returns a cluster whose roster has room for 100 entries, the last 10 only for removals, and the function that stops that.
-fn start_small_roster() -> (Cluster, impl FnOnce()) {
-    let mut cluster = Cluster::create(1, 1);
-    cluster.run_command("credential create membership --channel news");
-    cluster.write_file("membership.tokens", TOKEN);
-    cluster.relays[0].start_process("");
-    let (admin, node) = (connect_admin(&cluster, "administrator.key"), &cluster.roster[0]);
-    let identity = PrivateKey::load(node.workspace.get_path("node.key")).unwrap().0;
-    let config = RosterConfig { max_entry_count: 100, ..RosterConfig::new(identity, admin.trust().clone()) };
-    let config = ServerConfig { node: config, database_path: node.workspace.get_path("roster.redb") };
-    let (socket, handle) = (Socket::bind(node.address).unwrap(), ServerHandle::default());
-    let server_handle = handle.clone();
-    let server = std::thread::spawn(move || blindrelay_roster::server::run(config, socket, &server_handle));
-    (cluster, move || {
-        handle.stop();
-        server.join().unwrap().unwrap();
-    })
-}
-
-fn fill_roster(cluster: &Cluster, entry_count: u64) {
-    let create_entry = |index| (SubscriberId([index as u8; 16]), Register::removed(Serial(1)));
-    let entries = (count_entries(cluster)..entry_count).map(create_entry).collect();
-    block_on(connect_admin(cluster, "administrator.key").write_registers(StreamId([9; 16]), entries)).unwrap();
-}
-
-/// The full roster stops the command after its first new entry.
+/// The service gives an active subscriber without an expiry a link without a limit.
 #[test]
-fn link_during_a_first_issue_does_not_outlast_the_ticket() {
-    let (cluster, stop_roster) = start_small_roster();
-    let service = Instance::start(&cluster, "");
-    service.process.wait_for_stderr("serving");
-    issue_ticket(&cluster, "add", "ben");
-    fill_roster(&cluster, 89);
-    assert_ne!(cluster.run_to_exit("subscriber add ada@example.org --channel news --valid-for 5h").0, 0);
-    let (_, body) = service.post_json("link", json!({ "email": "ada@example.org" }));
-    assert_eq!(body["code"], "unknown_member", "a subscriber without an expiry has got a link");
-    stop_roster();
+fn issue_stores_the_expiry_before_the_subscriber() {
+    for is_readmission in [false, true] {
+        let mut cluster = start_cluster(1);
+        let admin = connect_admin(&cluster, "administrator.key");
+        let (channel, expiry) = (admin.get_channel("news"), UnixTime(get_now().wall.0 + 3600));
+        let subscribers = [Subscriber { name: "ada@example.org".into(), public_key: None }];
+        if is_readmission {
+            block_on(admin.remove_subscribers(channel, &subscribers)).unwrap();
+        }
+        block_on(admin.create_tickets(channel, &subscribers, expiry, is_readmission)).unwrap();
+        cluster.roster[0].kill_process();
+        let log = DiskStorage::open(&cluster.roster[0].workspace.get_path("roster.redb")).unwrap().1.entries;
+        let subscriber_index = log.values().position(|entry| entry.channel == channel).unwrap();
+        let expiry_index = log.values().position(|entry| u64::from(entry.register.revoked_serial.0) == expiry.0);
+        assert!(expiry_index.unwrap() < subscriber_index, "is_readmission: {is_readmission}");
+    }
 }
 
 #[test]
@@ -154,19 +136,34 @@ fn sync_limits_the_link_for_a_ticket_of_release_0_2() {
 
 #[test]
 fn full_roster_applies_every_lapse_and_removal() {
-    let (cluster, stop_roster) = start_small_roster();
-    let admin = connect_admin(&cluster, "administrator.key");
+    let mut cluster = Cluster::create(1, 1);
+    cluster.run_command("credential create membership --channel news");
+    cluster.write_file("membership.tokens", TOKEN);
+    cluster.relays[0].start_process("");
+    let (admin, node) = (connect_admin(&cluster, "administrator.key"), &cluster.roster[0]);
+    let identity = PrivateKey::load(node.workspace.get_path("node.key")).unwrap().0;
+    let config = RosterConfig { max_entry_count: 100, ..RosterConfig::new(identity, admin.trust().clone()) };
+    let config = ServerConfig { node: config, database_path: node.workspace.get_path("roster.redb") };
+    let (socket, handle) = (Socket::bind(node.address).unwrap(), ServerHandle::default());
+    let server_handle = handle.clone();
+    let server = std::thread::spawn(move || blindrelay_roster::server::run(config, socket, &server_handle));
+    let fill_roster = |entry_count| {
+        let create_entry = |index| (SubscriberId([index as u8; 16]), Register::removed(Serial(1)));
+        let entries = (count_entries(&cluster)..entry_count).map(create_entry).collect();
+        block_on(admin.write_registers(StreamId([9; 16]), entries)).unwrap();
+    };
+
     let service = Instance::start(&cluster, "");
     service.process.wait_for_stderr("serving");
     let names = ["reserve", "new", "replaced", "removed", "early"];
     names.iter().for_each(|name| _ = service.set_status(name, "active", 100));
     service.replace_link("replaced", 100).unwrap();
     service.set_status("early", "active", get_now().wall.0 + 300);
-    fill_roster(&cluster, 90);
+    fill_roster(90);
     let request = json!({ "email": "unknown@example.org", "status": "active", "event_time": 100 });
     assert_eq!(service.post_json("status", request).1["code"], "roster_full");
     assert_eq!(service.set_status("reserve", "lapsed", 200), "lapsed");
-    fill_roster(&cluster, 100);
+    fill_roster(100);
     assert!(service.get_link("new").is_ok());
     for name in ["new", "new", "replaced"] {
         assert_eq!(service.set_status(name, "lapsed", 200), "lapsed", "{name}");
@@ -177,7 +174,8 @@ fn full_roster_applies_every_lapse_and_removal() {
         let states = block_on(admin.read_states(admin.get_channel("news"), &[format!("{name}@example.org")]));
         assert_eq!(states.unwrap(), [blindrelay_client::admin::SubscriberState::Removed], "{name}");
     }
-    stop_roster();
+    handle.stop();
+    server.join().unwrap().unwrap();
 }
 
 /// A command that was delayed past an activation has revoked less than the link's serial.
