@@ -204,6 +204,11 @@ impl Permit {
         is_admitted
     }
 
+    /// Starts to load what [`admit_input`](Self::admit_input) reads into the CPU cache.
+    pub fn prefetch_rate(&self) {
+        blindrelay_proto::prefetch_value(&*self.datagram_rate);
+    }
+
     fn get_datagram_rate(&self) -> f64 {
         (self.table.limits.max_address_session_count as f64 * DATAGRAM_RATE_FACTOR).max(MIN_DATAGRAM_RATE)
     }

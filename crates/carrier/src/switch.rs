@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 
 use blindrelay_proto::node::MAX_DATAGRAM_LENGTH;
-use blindrelay_proto::{Outbox, Transmit};
+use blindrelay_proto::{Outbox, Transmit, prefetch_value};
 use blindrelay_transport::is_viewer_initiation;
 
 use crate::admission::{Carrier, SessionTable};
@@ -94,6 +94,18 @@ impl TunnelSwitch {
             }
             Event::Closed => addresses[session.0] = None,
         }
+    }
+
+    /// Iterates over this worker's sessions of `carrier` that have datagrams in `outbox`, and starts to load what
+    /// [`route_outbox`](Self::route_outbox) needs for them into the CPU cache.
+    pub fn prefetch_routes(&self, outbox: &Outbox, carrier: Carrier) -> impl Iterator<Item = SessionId> {
+        outbox.iter().filter_map(move |transmit| match transmit.destination.into() {
+            PeerAddress::Tunnel(address) if (address.worker_index, address.carrier) == (self.worker_index, carrier) => {
+                prefetch_value(self.addresses[carrier as usize].get(address.session.0)?);
+                Some(address.session)
+            }
+            _ => None,
+        })
     }
 
     /// Takes the datagrams for sessions out of the node's `outbox`. Those for this worker's go to `queue_datagrams`.

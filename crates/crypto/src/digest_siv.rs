@@ -53,7 +53,7 @@ impl DigestSivKey {
             for ((input, packet), digest) in inputs.iter_mut().zip(&mut *packets).zip(digests) {
                 let (nonce, plaintext, _) = split_packet(packet);
                 debug_assert_eq!(*digest, PayloadDigest::compute(&plaintext[PAYLOAD_OFFSET..]));
-                *input = create_tag_input(*nonce, plaintext, digest);
+                fill_tag_input(input, nonce, plaintext, digest);
             }
             let mut tags = [Tag::default(); GROUP_COUNT];
             self.tag_key.compute_tags(&inputs[..packets.len()], &mut tags);
@@ -72,7 +72,8 @@ impl DigestSivKey {
             .filter(|(body, _)| body.len() >= PAYLOAD_OFFSET)
             .ok_or(Unauthentic)?;
         self.counter_key.apply_keystream(tag, body);
-        let input = create_tag_input(nonce, body, &PayloadDigest::compute(&body[PAYLOAD_OFFSET..]));
+        let mut input = TagInput::default();
+        fill_tag_input(&mut input, &nonce, body, &PayloadDigest::compute(&body[PAYLOAD_OFFSET..]));
         let mut expected_tags = [Tag::default()];
         self.tag_key.compute_tags(&[input], &mut expected_tags);
         if is_equal_in_constant_time(&expected_tags[0], tag) {
@@ -83,13 +84,14 @@ impl DigestSivKey {
     }
 }
 
-/// The associated data is the start of `plaintext`, zeros up to 16 bytes, and `digest`.
+/// The associated data is the start of `plaintext`, zeros up to 16 bytes, and `digest`. `input` is all zeros.
+///
+/// It is filled in place, because a move would stall on loads that span several of these stores.
 #[inline(always)]
-fn create_tag_input(nonce: [u8; NONCE_LENGTH], plaintext: &[u8], digest: &PayloadDigest) -> TagInput {
-    let mut input = TagInput { nonce, ..TagInput::default() };
+fn fill_tag_input(input: &mut TagInput, nonce: &[u8; NONCE_LENGTH], plaintext: &[u8], digest: &PayloadDigest) {
+    input.nonce = *nonce;
     input.associated_data[0][..PAYLOAD_OFFSET].copy_from_slice(&plaintext[..PAYLOAD_OFFSET]);
     input.associated_data[1..].as_flattened_mut().copy_from_slice(&digest.0);
-    input
 }
 
 #[cfg(test)]

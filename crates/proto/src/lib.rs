@@ -31,6 +31,7 @@ pub mod manifest_fetch;
 mod manifest_set;
 pub mod node;
 pub mod noise;
+mod prefetch;
 #[cfg(feature = "record-cipher")]
 pub mod record_cipher;
 pub mod signed;
@@ -59,6 +60,7 @@ pub use issuer_record::IssuerRecord;
 pub use key_update::{KeyCursor, KeyUpdate};
 pub use manifest::{DistributorEntry, Manifest, ManifestHash, ManifestId, RelayEntry, RosterEntry};
 pub use node::{Node, Outbox, Transmit};
+pub use prefetch::prefetch_value;
 pub use signed::{Signable, Signed};
 pub use stream::{Incarnation, Route, StreamHeader, StreamKind};
 pub use time::{Instant, Now, UnixTime};

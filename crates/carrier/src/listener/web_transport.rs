@@ -58,6 +58,11 @@ impl WebTransportListener {
         Ok(sockets.into_iter().zip(0..listener_count).map(create_listener).collect())
     }
 
+    /// Starts to load what `queue_datagrams` needs for the sessions `ids` into the CPU cache.
+    pub(super) fn prefetch_senders(&self, ids: impl Iterator<Item = SessionId>) {
+        self.server.prefetch_senders(ids);
+    }
+
     /// Runs before the first packet of a handshake is sent, so that the client's replies are exempt.
     fn update_packet_filter(&mut self, now: Instant) {
         let filter = self.server.update_packet_filter(now);
@@ -91,7 +96,9 @@ impl Listener for WebTransportListener {
                 break;
             }
             let now = get_instant();
-            self.is_readable = self.socket.receive(&mut self.buffer, |source, packet| {
+            self.is_readable = self.socket.fill_buffer(&mut self.buffer);
+            self.server.prefetch_receivers(self.buffer.iterate_datagrams());
+            self.buffer.visit_datagrams(|_, source, packet| {
                 self.server.handle_packet(now, source, packet, &mut self.outbox, handle_event);
             });
         }

@@ -114,6 +114,9 @@ impl Tunnels for WorkerTunnels {
 
     fn send_datagrams<N: Node + ?Sized>(&mut self, node: &mut N, now: Now, outbox: &mut Outbox) {
         let now = now.instant;
+        if let Some(listener) = &self.listeners.web_transport {
+            listener.prefetch_senders(self.switch.prefetch_routes(outbox, Carrier::WebTransport));
+        }
         self.switch
             .route_outbox(outbox, |carrier, id, datagrams| self.listeners.queue_datagrams(now, carrier, id, datagrams));
         if let Some(listener) = &mut self.listeners.web_transport {

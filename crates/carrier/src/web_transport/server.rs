@@ -6,14 +6,15 @@ use std::sync::Arc;
 
 use blindrelay_net::ShortPacketFilter;
 use blindrelay_proto::time::find_earliest;
-use blindrelay_proto::{Entropy, Instant, Outbox, Transmit};
+use blindrelay_proto::{Entropy, Instant, Outbox, Transmit, prefetch_value};
 use quinn_proto::{ConnectionHandle, DatagramEvent, Endpoint, EndpointEvent, Incoming};
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use super::acceptor::Acceptor;
 use super::clock::to_quic_time;
 use super::config::{CONNECTION_ID_LENGTH, ServerConfig, TagSlot};
-use super::established::{Closing, Established, Resources};
+use super::established::{Closing, Direction, Established, Resources};
 use super::handoff::RecordingConfig;
 use super::handshake::{Handshake, Phase};
 use super::shedding::{MIN_SESSION_COUNT, TagClock};
@@ -94,6 +95,28 @@ impl Server {
     /// Returns how many handshakes have started since the last call.
     pub fn take_handshake_count(&mut self) -> usize {
         std::mem::take(&mut self.acceptor.pacer.started_count)
+    }
+
+    /// Starts to load what [`handle_packet`](Self::handle_packet) needs for each of `packets` into the CPU cache.
+    pub fn prefetch_receivers<'a>(&self, packets: impl Iterator<Item = &'a [u8]>) {
+        let ids = packets.filter_map(|packet| self.routes.get(packet.get(1..)?.first_chunk()?).copied());
+        self.prefetch_sessions(ids, Direction::Receive);
+    }
+
+    /// Does the same for [`send_datagrams`](Self::send_datagrams).
+    pub fn prefetch_senders(&self, ids: impl Iterator<Item = SessionId>) {
+        self.prefetch_sessions(ids, Direction::Send);
+    }
+
+    /// Each pass needs what the previous one has loaded, and the cache misses within a pass overlap.
+    fn prefetch_sessions(&self, ids: impl Iterator<Item = SessionId>, direction: Direction) {
+        let entries: SmallVec<[_; 32]> = ids.filter_map(|id| self.entries.get(id.0)).collect();
+        entries.iter().for_each(|entry| prefetch_value(*entry));
+        for entry in entries {
+            if let Some(Entry { session: Session::Established(session), .. }) = entry {
+                session.prefetch_state(direction);
+            }
+        }
     }
 
     /// Processes a UDP payload from `source`, which it may overwrite. An immediate reply goes to `outbox`.

@@ -1,4 +1,4 @@
-//! The primitives of `aws-lc-rs`.
+//! The primitives of `aws-lc-rs`, and those of `ring` for QUIC.
 
 mod aes_gcm;
 mod aes_gcm_siv;

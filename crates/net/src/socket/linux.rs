@@ -6,7 +6,6 @@ use std::io;
 use std::mem::zeroed;
 use std::net::{SocketAddr, SocketAddrV6, UdpSocket};
 use std::os::fd::AsRawFd;
-use std::time::SystemTime;
 
 use blindrelay_proto::{Outbox, Transmit};
 use libc::c_int;
@@ -14,6 +13,7 @@ use smallvec::SmallVec;
 use socket2::{SockAddr, SockRef};
 
 use super::control::ControlBuffer;
+use super::receive_buffer::Message;
 use super::reply_addresses::ReplyAddresses;
 use super::{
     MAX_DATAGRAM_LENGTH, MAX_MESSAGE_LENGTH, Protocol, RECEIVE_BATCH_SIZE, ReceiveBuffer, SendWait, Socket,
@@ -283,17 +283,15 @@ impl Socket {
         }
     }
 
-    pub(super) fn receive_batch(
-        &mut self,
-        buffer: &mut ReceiveBuffer,
-        handle_datagram: &mut impl FnMut(Option<SystemTime>, SocketAddr, &mut [u8]),
-    ) -> io::Result<usize> {
+    pub(super) fn receive_batch(&mut self, buffer: &mut ReceiveBuffer) -> io::Result<usize> {
         // Without offload, small slots keep a batch in few pages.
         let slot_length = if self.offload.has_receive { MAX_MESSAGE_LENGTH } else { MAX_DATAGRAM_LENGTH };
         // SAFETY: both structures consist of integers and raw pointers.
         let (mut messages, mut headers): ([IncomingMessage; RECEIVE_BATCH_SIZE], [libc::mmsghdr; RECEIVE_BATCH_SIZE]) =
             unsafe { zeroed() };
-        for ((message, header), slot) in messages.iter_mut().zip(&mut headers).zip(buffer.0.chunks_mut(slot_length)) {
+        for ((message, header), slot) in
+            messages.iter_mut().zip(&mut headers).zip(buffer.storage.chunks_mut(slot_length))
+        {
             message.vector = libc::iovec { iov_base: slot.as_mut_ptr().cast(), iov_len: slot.len() };
             header.msg_hdr.msg_name = (&raw mut message.address).cast();
             header.msg_hdr.msg_namelen = size_of::<RawAddress>() as _;
@@ -306,8 +304,7 @@ impl Socket {
             libc::recvmmsg(self.as_raw_fd(), headers.as_mut_ptr(), headers.len() as _, 0, std::ptr::null_mut())
         })?;
         let now = get_instant();
-        for ((message, header), slot) in
-            messages.iter().zip(&headers[..message_count]).zip(buffer.0.chunks_mut(slot_length))
+        for ((message, header), start) in messages.iter().zip(&headers[..message_count]).zip((0..).step_by(slot_length))
         {
             if header.msg_hdr.msg_flags & (libc::MSG_TRUNC | libc::MSG_CTRUNC) != 0 {
                 self.counters.increment("socket_bad_length");
@@ -323,9 +320,7 @@ impl Socket {
                 table.insert(now, normalize_address(source), local_address);
             }
             let timestamp = message.control.find_timestamp(&header.msg_hdr);
-            self.deliver_message(source, &mut slot[..length], segment_length, &mut |source, datagram| {
-                handle_datagram(timestamp, source, datagram);
-            });
+            self.accept_message(buffer, Message { timestamp, source, range: start..start + length, segment_length });
         }
         Ok(message_count)
     }

@@ -10,6 +10,7 @@ mod linux;
 mod neighbors;
 #[cfg_attr(target_os = "linux", allow(dead_code))]
 mod portable;
+mod receive_buffer;
 #[cfg(target_os = "linux")]
 mod reply_addresses;
 #[cfg(target_os = "linux")]
@@ -26,6 +27,7 @@ use socket2::{Domain, Type};
 
 #[cfg(target_os = "linux")]
 pub use self::burst_receiver::{BurstReceiver, TimedDatagram};
+pub use self::receive_buffer::ReceiveBuffer;
 use crate::system::poll_descriptors;
 
 /// The size requested for each kernel buffer. Linux caps it at `net.core.rmem_max` and `net.core.wmem_max`.
@@ -36,15 +38,6 @@ const RECEIVE_BATCH_SIZE: usize = 32;
 const MAX_MESSAGE_LENGTH: usize = 1 << 16;
 /// How long one call of [`Socket::send`] waits for a full send buffer before it drops datagrams.
 const SEND_TIMEOUT: Duration = Duration::from_millis(2);
-
-/// Storage for [`Socket::receive`]. All sockets of a thread can share one.
-pub struct ReceiveBuffer(Box<[u8]>);
-
-impl Default for ReceiveBuffer {
-    fn default() -> Self {
-        Self(vec![0; RECEIVE_BATCH_SIZE * MAX_MESSAGE_LENGTH].into())
-    }
-}
 
 /// The protocol of a socket's datagrams. It determines which of their bytes selects a socket of a group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -207,11 +200,19 @@ impl Socket {
     pub fn receive_with_timestamps(
         &mut self,
         buffer: &mut ReceiveBuffer,
-        mut handle_datagram: impl FnMut(Option<SystemTime>, SocketAddr, &mut [u8]),
+        handle_datagram: impl FnMut(Option<SystemTime>, SocketAddr, &mut [u8]),
     ) -> bool {
+        let has_more = self.fill_buffer(buffer);
+        buffer.visit_datagrams(handle_datagram);
+        has_more
+    }
+
+    /// Like [`receive`](Self::receive), but makes the batch the contents of `buffer`.
+    pub fn fill_buffer(&mut self, buffer: &mut ReceiveBuffer) -> bool {
+        buffer.messages.clear();
         #[cfg(target_os = "linux")]
         self.check_receive_buffer();
-        match self.receive_batch(buffer, &mut handle_datagram) {
+        match self.receive_batch(buffer) {
             Ok(message_count) => message_count == RECEIVE_BATCH_SIZE,
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => false,
             Err(error) if error.kind() == io::ErrorKind::Interrupted => true,
@@ -229,21 +230,6 @@ impl Socket {
             (SocketAddr::V4(_), SocketAddr::V6(_)) => normalize_address(destination),
             _ => destination,
         }
-    }
-
-    /// Splits a received `message` into datagrams of `segment_length` bytes and passes them on.
-    fn deliver_message(
-        &mut self,
-        source: SocketAddr,
-        message: &mut [u8],
-        segment_length: usize,
-        handle_datagram: &mut impl FnMut(SocketAddr, &mut [u8]),
-    ) {
-        if message.is_empty() || !(1..=MAX_DATAGRAM_LENGTH).contains(&segment_length) {
-            return self.counters.increment("socket_bad_length");
-        }
-        let source = normalize_address(source);
-        message.chunks_mut(segment_length).for_each(|datagram| handle_datagram(source, datagram));
     }
 
     fn count_send_error(&mut self, error: &io::Error, datagram_count: usize) {

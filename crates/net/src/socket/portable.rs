@@ -1,11 +1,10 @@
 //! One system call for each datagram, for systems other than Linux. Linux compiles it too, so that it is checked.
 
 use std::io;
-use std::net::SocketAddr;
-use std::time::SystemTime;
 
 use blindrelay_proto::Transmit;
 
+use super::receive_buffer::Message;
 use super::{MAX_DATAGRAM_LENGTH, RECEIVE_BATCH_SIZE, ReceiveBuffer, SendWait, Socket};
 
 impl Socket {
@@ -24,18 +23,13 @@ impl Socket {
         }
     }
 
-    fn receive_individually(
-        &mut self,
-        buffer: &mut ReceiveBuffer,
-        handle_datagram: &mut impl FnMut(Option<SystemTime>, SocketAddr, &mut [u8]),
-    ) -> io::Result<usize> {
+    fn receive_individually(&mut self, buffer: &mut ReceiveBuffer) -> io::Result<usize> {
         // The extra byte reveals an oversized datagram.
-        let storage = &mut buffer.0[..=MAX_DATAGRAM_LENGTH];
-        for _ in 0..RECEIVE_BATCH_SIZE {
-            let (length, source) = self.socket.recv_from(storage)?;
-            self.deliver_message(source, &mut storage[..length], length, &mut |source, datagram| {
-                handle_datagram(None, source, datagram)
-            });
+        const SLOT_LENGTH: usize = MAX_DATAGRAM_LENGTH + 1;
+        for start in (0..RECEIVE_BATCH_SIZE).map(|index| index * SLOT_LENGTH) {
+            let (length, source) = self.socket.recv_from(&mut buffer.storage[start..][..SLOT_LENGTH])?;
+            let message = Message { timestamp: None, source, range: start..start + length, segment_length: length };
+            self.accept_message(buffer, message);
         }
         Ok(RECEIVE_BATCH_SIZE)
     }
@@ -59,11 +53,7 @@ impl Socket {
         }
     }
 
-    pub(super) fn receive_batch(
-        &mut self,
-        buffer: &mut ReceiveBuffer,
-        handle_datagram: &mut impl FnMut(Option<SystemTime>, SocketAddr, &mut [u8]),
-    ) -> io::Result<usize> {
-        self.receive_individually(buffer, handle_datagram)
+    pub(super) fn receive_batch(&mut self, buffer: &mut ReceiveBuffer) -> io::Result<usize> {
+        self.receive_individually(buffer)
     }
 }

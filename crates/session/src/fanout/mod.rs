@@ -300,14 +300,25 @@ impl Fanout {
         while (served_links.len() < MIN_TURN_COUNT || endpoint.get_ready_count() < MAX_READY_COUNT)
             && let Some(DueFeed { link, feed_index, .. }) = self.due_feeds.pop()
         {
-            if let Some(next) = self.due_feeds.last() {
-                endpoint.prefetch_link(next.link);
-            }
+            self.prefetch_feeds(link, endpoint);
             if self.feeds.get_index(feed_index).is_some_and(|(feed_link, _)| *feed_link == link) {
                 served_links.extend(self.serve_feed(now, feed_index, endpoint));
             }
         }
         served_links
+    }
+
+    /// Starts to load the state of the due feeds that follow `link`. Each step needs the addresses that the previous one loads.
+    fn prefetch_feeds(&self, link: LinkId, endpoint: &Endpoint) {
+        endpoint.prefetch_blocks(link);
+        if let Some(next) = self.due_feeds.last() {
+            endpoint.prefetch_link(next.link);
+            self.feeds
+                .get_index(next.feed_index)
+                .into_iter()
+                .for_each(|(_, feed)| blindrelay_proto::prefetch_value(feed));
+            self.due_times.get(next.feed_index).into_iter().for_each(blindrelay_proto::prefetch_value);
+        }
     }
 
     /// Hands a batch to `link` ahead of its turn, if it is subscribed and lacks bundles.

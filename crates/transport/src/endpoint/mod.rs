@@ -335,6 +335,12 @@ impl Endpoint {
         if let Some(link) = self.get_link(link) {
             link.prefetch();
         }
+        self.timers.prefetch_timer(link.index());
+    }
+
+    /// Starts to load the state that the result of [`prefetch_link`](Self::prefetch_link) points to.
+    pub fn prefetch_blocks(&self, link: LinkId) {
+        self.get_link(link).into_iter().for_each(Link::prefetch_blocks);
     }
 
     /// Returns the next event.

@@ -243,6 +243,8 @@ impl Endpoint {
         let slot = &mut self.slots[id.index()];
         let (State::Responded(link) | State::Established(link)) = &mut slot.state else { return Ok(()) };
         link.prefetch();
+        self.timers.prefetch_timer(id.index());
+        link.prefetch_blocks();
         if link.has_timed_out(now) {
             return Err(DropReason::UnknownConnection);
         }

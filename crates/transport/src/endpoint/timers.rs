@@ -7,10 +7,14 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
-use blindrelay_proto::Instant;
+use blindrelay_proto::{Instant, prefetch_value};
 
 /// A deadline within this time is near. Sweeps are at least half of it apart.
 const HORIZON: Duration = Duration::from_secs(1);
+/// The same in a table of at least this many timers, whose heap would leave the CPU cache. A busy worker's next batch
+/// moves the later deadlines of a link before they come this near.
+const LARGE_TABLE_HORIZON: Duration = Duration::from_millis(100);
+const MIN_LARGE_TABLE_COUNT: usize = 1024;
 
 #[derive(Clone, Copy)]
 struct Timer {
@@ -40,17 +44,23 @@ impl Timers {
         if index >= self.timers.len() {
             self.timers.resize(index + 1, IDLE);
         }
+        let horizon = if self.timers.len() < MIN_LARGE_TABLE_COUNT { HORIZON } else { LARGE_TABLE_HORIZON };
         let timer = &mut self.timers[index];
         timer.deadline = deadline;
         if deadline >= timer.heap_time {
             return;
         }
-        if deadline > now + HORIZON {
-            self.next_sweep = self.next_sweep.min(deadline - HORIZON / 2);
+        if deadline > now + horizon {
+            self.next_sweep = self.next_sweep.min(deadline - horizon / 2);
         } else {
             timer.heap_time = deadline;
             self.heap.push(Reverse((deadline, index as u32)));
         }
+    }
+
+    /// Starts to load the timer at `index` into the CPU cache.
+    pub fn prefetch_timer(&self, index: usize) {
+        self.timers.get(index).into_iter().for_each(prefetch_value);
     }
 
     /// Stops a timer that is due, and returns its index.
@@ -87,8 +97,13 @@ impl Timers {
 
 #[test]
 fn timers_fire_exactly_at_their_latest_deadline() {
+    [50, MIN_LARGE_TABLE_COUNT + 50].into_iter().for_each(check_random_deadlines);
+}
+
+#[cfg(test)]
+fn check_random_deadlines(timer_count: usize) {
     let mut entropy = blindrelay_proto::Entropy::from_seed(1);
-    let (mut timers, mut deadlines, mut fired_count) = (Timers::default(), [Instant::MAX; 50], 0);
+    let (mut timers, mut deadlines, mut fired_count) = (Timers::default(), vec![Instant::MAX; timer_count], 0);
     for now in (0..100_000).map(|millisecond| Instant::from_micros(millisecond * 1000)) {
         if timers.poll_timeout().is_some_and(|timeout| timeout <= now) {
             while let Some(index) = timers.pop_due(now) {
@@ -99,7 +114,7 @@ fn timers_fire_exactly_at_their_latest_deadline() {
         assert!(deadlines.iter().all(|deadline| *deadline > now));
         let [choice, index, scale, delay] = entropy.generate_array();
         if choice < 16 {
-            let index = usize::from(index) % deadlines.len();
+            let index = usize::from(index) % 50 * (timer_count / 50);
             let delay = Duration::from_millis(1 + (u64::from(delay) << (scale % 6)));
             deadlines[index] = if choice == 0 { Instant::MAX } else { now + delay };
             timers.set_deadline(now, index, deadlines[index]);

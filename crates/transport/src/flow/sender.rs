@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
-use blindrelay_proto::Instant;
+use blindrelay_proto::{Instant, prefetch_value};
 use bytes::Bytes;
 
 use super::block::{Batch, BatchShape, Block, MAX_BATCH_MESSAGE_COUNT, Symbol};
@@ -47,6 +47,8 @@ const MAX_DEFERRED_PROBE_COUNT: u16 = 2;
 const MAX_UNHELD_PROBE_COUNT: u16 = 1;
 /// A flow that repeats splits a longer batch, so that each repeat is short.
 const MAX_UNSPLIT_LENGTH: usize = 250;
+/// A viewer's link has about this many unacknowledged blocks.
+const MAX_PREFETCHED_COUNT: usize = 4;
 
 /// When a reliable message is sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -206,6 +208,11 @@ impl FlowSender {
             && !self.holds_messages
             && self.blocks.len() < WINDOW_BLOCK_COUNT
             && self.block_length < MAX_OUTSTANDING_LENGTH
+    }
+
+    /// Starts to load the oldest and the newest blocks into the CPU cache.
+    pub fn prefetch_blocks(&self) {
+        self.blocks.iter().take(MAX_PREFETCHED_COUNT).chain(self.blocks.back()).for_each(prefetch_value);
     }
 
     pub fn is_idle(&self) -> bool {

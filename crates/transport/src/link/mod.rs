@@ -18,7 +18,6 @@ use std::time::Duration;
 use blindrelay_proto::Instant;
 use blindrelay_proto::timeouts::{DELIVERY_TIMEOUT, MAX_PING_ALLOWANCE, SLOW_PING_DELAY};
 use bytes::Bytes;
-use prefetch_index::prefetch_index;
 
 pub use media::MediaStatus;
 pub(crate) use receive::Delivery;
@@ -38,7 +37,6 @@ const AUTHORIZATION_TIMEOUT: Duration = Duration::from_secs(3);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The most bytes that may wait in one flow.
 const MAX_QUEUED_LENGTH: usize = 4 * MAX_MESSAGE_LENGTH;
-const CACHE_LINE_LENGTH: usize = 64;
 const MAX_QUEUED_PACKET_COUNT: usize = 64;
 const MAX_REQUEST_CREDIT: f32 = 24.0;
 /// On an overloaded path, redundancy covers at most this loss, and failure targets are this many times higher.
@@ -62,8 +60,6 @@ enum QueuedPacket {
 /// The fields that every media send touches come first, so that they fill few cache lines.
 #[repr(C)]
 pub(crate) struct Link {
-    /// The address of the first byte, for `prefetch`.
-    start: [u8; 0],
     pub config: &'static LinkConfig,
     pub address: SocketAddr,
     sent_length: u64,
@@ -131,7 +127,6 @@ impl Link {
         is_initiator: bool,
     ) -> Self {
         Self {
-            start: [],
             config: &LinkConfig::DEFAULT,
             address,
             sent_length: 0,
@@ -176,11 +171,14 @@ impl Link {
         }
     }
 
-    /// Requests all of the link's cache lines at once, which takes little longer than a miss on one of them.
+    /// Starts to load the link into the CPU cache.
     pub fn prefetch(&self) {
-        for offset in (0..size_of::<Self>()).step_by(CACHE_LINE_LENGTH) {
-            prefetch_index(self.start.as_slice(), offset);
-        }
+        blindrelay_proto::prefetch_value(self);
+    }
+
+    /// Does the same for the blocks that it has sent. Their addresses are in the link, so this follows `prefetch`.
+    pub fn prefetch_blocks(&self) {
+        self.sending_flows.iter().for_each(|flow| self.senders[flow as usize].prefetch_blocks());
     }
 
     pub fn sent_length(&self) -> u64 {

@@ -43,9 +43,12 @@ pub struct PacketKey {
 impl PacketKey {
     #[inline]
     fn compute_nonce(&self, number: u64) -> Nonce {
+        // The cipher loads 8 and 4 bytes. A load that spans two stores would stall.
         let mut nonce = *self.iv;
-        let suffix = nonce.last_chunk_mut().expect("a nonce is longer than a packet number");
-        *suffix = (u64::from_be_bytes(*suffix) ^ number).to_be_bytes();
+        let high = nonce.first_chunk_mut().expect("a nonce has 12 bytes");
+        *high = (u64::from_be_bytes(*high) ^ (number >> 32)).to_be_bytes();
+        let low = nonce.last_chunk_mut().expect("a nonce has 12 bytes");
+        *low = (u32::from_be_bytes(*low) ^ number as u32).to_be_bytes();
         nonce
     }
 

@@ -1,6 +1,7 @@
 //! The protection of 1-RTT packets, and its key updates (RFC 9001, sections 5 and 6).
 
 use blindrelay_crypto::QuicHeaderKey;
+use blindrelay_proto::prefetch_value;
 
 use super::error::ErrorCode;
 use super::key_schedule::{PacketKey, TrafficSecret};
@@ -32,9 +33,16 @@ pub struct KeyHandoff {
     pub next_number: u64,
 }
 
+/// What the server does with a packet.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Direction {
+    Send,
+    Receive,
+}
+
 /// What only a key update needs.
 struct KeyUpdates {
-    /// The secrets of the generations after `Protection::local_key` and after `next_remote_key`.
+    /// The secrets of the generations after `Protection::local` and after `next_remote_key`.
     local_secret: TrafficSecret,
     remote_secret: TrafficSecret,
     next_remote_key: PacketKey,
@@ -42,11 +50,21 @@ struct KeyUpdates {
     previous_remote_key: Option<PacketKey>,
 }
 
+/// What every packet of one direction needs.
+struct DirectionKeys {
+    header_key: QuicHeaderKey,
+    packet_key: PacketKey,
+}
+
+impl DirectionKeys {
+    fn new(secret: &mut TrafficSecret) -> Box<Self> {
+        Box::new(Self { header_key: secret.derive_header_key(), packet_key: secret.take_packet_key() })
+    }
+}
+
 pub struct Protection {
-    local_header_key: QuicHeaderKey,
-    remote_header_key: QuicHeaderKey,
-    local_key: PacketKey,
-    remote_key: PacketKey,
+    local: Box<DirectionKeys>,
+    remote: Box<DirectionKeys>,
     updates: Box<KeyUpdates>,
     /// Whether the current generation is odd.
     key_phase: bool,
@@ -73,10 +91,8 @@ impl Protection {
             next_number,
         } = handoff;
         let mut protection = Self {
-            local_header_key: local_secret.derive_header_key(),
-            remote_header_key: remote_secret.derive_header_key(),
-            local_key: local_secret.take_packet_key(),
-            remote_key: remote_secret.take_packet_key(),
+            local: DirectionKeys::new(&mut local_secret),
+            remote: DirectionKeys::new(&mut remote_secret),
             updates: Box::new(KeyUpdates {
                 next_remote_key: remote_secret.take_packet_key(),
                 local_secret,
@@ -93,6 +109,11 @@ impl Protection {
         };
         (0..generation).for_each(|_| protection.advance_generation());
         protection
+    }
+
+    /// Starts to load the keys of `direction` into the CPU cache.
+    pub fn prefetch_keys(&self, direction: Direction) {
+        prefetch_value::<DirectionKeys>(if direction == Direction::Send { &self.local } else { &self.remote });
     }
 
     /// Returns the number of the next packet.
@@ -134,8 +155,8 @@ impl Protection {
     fn advance_generation(&mut self) {
         let updates = &mut *self.updates;
         let remote_key = std::mem::replace(&mut updates.next_remote_key, updates.remote_secret.take_packet_key());
-        updates.previous_remote_key = Some(std::mem::replace(&mut self.remote_key, remote_key));
-        self.local_key = updates.local_secret.take_packet_key();
+        updates.previous_remote_key = Some(std::mem::replace(&mut self.remote.packet_key, remote_key));
+        self.local.packet_key = updates.local_secret.take_packet_key();
         self.key_phase = !self.key_phase;
     }
 
@@ -145,10 +166,38 @@ impl Protection {
         self.update_number = self.next_number + CONFIDENTIALITY_LIMIT / 2;
     }
 
-    /// Fills all of `packet`: the header with `connection_id`, padding, the concatenated `frames` and the tag.
-    /// The caller completes it with [`protect_header`](Self::protect_header).
+    /// Fills and protects `packets`, which have `length` bytes each and [a fixed header](Self::has_fixed_header). Each gets
+    /// `connection_id`, padding and the next item of `frames`.
+    ///
+    /// It makes three passes, because the cipher would wait for its own packet's copy, and a mask for its encryption.
     #[inline]
-    pub fn seal_packet(&mut self, packet: &mut [u8], connection_id: &[u8], frames: &[&[u8]]) {
+    pub fn seal_packets<'a>(
+        &mut self,
+        (packets, length): (&mut [u8], usize),
+        connection_id: &[u8],
+        frames: impl Iterator<Item = impl AsRef<[&'a [u8]]>>,
+    ) {
+        let (first_number, number_offset) = (self.next_number, 1 + connection_id.len());
+        let header_length = number_offset + self.get_number_length();
+        for (packet, frames) in packets.chunks_exact_mut(length).zip(frames) {
+            self.write_plaintext(packet, connection_id, frames.as_ref());
+        }
+        assert_eq!((self.next_number - first_number) as usize * length, packets.len(), "each packet needs frames");
+        for (packet, number) in packets.chunks_exact_mut(length).zip(first_number..) {
+            let (header, sealed) = packet.split_at_mut(header_length);
+            let (payload, tag) = sealed.split_last_chunk_mut().expect("the packet has room for a tag");
+            *tag = self.local.packet_key.seal_payload(number, header, payload);
+        }
+        for packet in packets.chunks_exact_mut(length) {
+            let mask = compute_mask(&self.local.header_key, packet, number_offset).expect("a packet has a sample");
+            mask_number(packet, number_offset, mask);
+            packet[0] ^= mask[0] & PROTECTED_BITS;
+        }
+    }
+
+    /// Fills `packet` up to its tag, and takes the next number for it.
+    #[inline]
+    fn write_plaintext(&mut self, packet: &mut [u8], connection_id: &[u8], frames: &[&[u8]]) {
         let (number, number_length) = (self.next_number, self.get_number_length());
         self.next_number += 1;
         let number_offset = 1 + connection_id.len();
@@ -159,8 +208,8 @@ impl Protection {
         // The payload overwrites the bytes that a short number leaves.
         let number_bytes = ((number as u32) << (32 - 8 * number_length)).to_be_bytes();
         packet[number_offset..number_offset + number_bytes.len()].copy_from_slice(&number_bytes);
-        let (header, sealed) = packet.split_at_mut(number_offset + number_length);
-        let (payload, tag) = sealed.split_last_chunk_mut::<TAG_LENGTH>().expect("the packet has room for a tag");
+        let tag_offset = packet.len() - TAG_LENGTH;
+        let payload = &mut packet[number_offset + number_length..tag_offset];
         // The last frame may lack a length, so the padding goes first.
         let padding_length = payload.len() - frames.iter().map(|part| part.len()).sum::<usize>();
         let (padding, mut remainder) = payload.split_at_mut(padding_length);
@@ -170,15 +219,6 @@ impl Protection {
         for part in frames.iter().filter(|part| !part.is_empty()) {
             remainder.split_off_mut(..part.len()).expect("the lengths add up").copy_from_slice(part);
         }
-        *tag = self.local_key.seal_payload(number, header, payload);
-    }
-
-    /// Masks the header of a sealed `packet`. Consecutive calls overlap in the CPU, so a batch is sealed first.
-    #[inline]
-    pub fn protect_header(&self, packet: &mut [u8], number_offset: usize) {
-        let mask = compute_mask(&self.local_header_key, packet, number_offset).expect("a sealed packet has a sample");
-        mask_number(packet, number_offset, mask);
-        packet[0] ^= mask[0] & PROTECTED_BITS;
     }
 
     /// Decrypts `packet`, whose number starts at `number_offset`, in place. Returns that number and the payload, or
@@ -189,7 +229,7 @@ impl Protection {
         number_offset: usize,
         expected_number: u64,
     ) -> Result<Option<(u64, &'a [u8])>, ErrorCode> {
-        let Some(mask) = compute_mask(&self.remote_header_key, packet, number_offset) else { return Ok(None) };
+        let Some(mask) = compute_mask(&self.remote.header_key, packet, number_offset) else { return Ok(None) };
         packet[0] ^= mask[0] & PROTECTED_BITS;
         let number_length = mask_number(packet, number_offset, mask);
         let (header, sealed) = packet.split_at_mut(number_offset + number_length);
@@ -197,7 +237,7 @@ impl Protection {
         let is_current = (header[0] & KEY_PHASE_BIT != 0) == self.key_phase;
         let is_update = !is_current && self.first_received_number.is_some_and(|first_number| number > first_number);
         let key = match (is_current, is_update) {
-            (true, _) => Some(&self.remote_key),
+            (true, _) => Some(&self.remote.packet_key),
             (_, true) => Some(&self.updates.next_remote_key),
             _ => self.updates.previous_remote_key.as_ref(),
         };

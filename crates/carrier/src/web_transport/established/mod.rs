@@ -25,8 +25,8 @@ use blindrelay_proto::{Entropy, Instant};
 use self::acks::AckSchedule;
 pub use self::closing::Closing;
 pub use self::key_schedule::TrafficSecret;
-pub use self::keys::KeyHandoff;
 use self::keys::Protection;
+pub use self::keys::{Direction, KeyHandoff};
 use self::path::Path;
 pub use self::peer_ids::PeerIds;
 pub use self::send::DATAGRAM_PREFIX;
@@ -150,6 +150,14 @@ impl Established {
             is_closed: false,
             close_packet: None,
             permit,
+        }
+    }
+
+    /// Starts to load what a packet of `direction` needs beyond `self` into the CPU cache.
+    pub fn prefetch_state(&self, direction: Direction) {
+        self.protection.prefetch_keys(direction);
+        if direction == Direction::Receive {
+            self.permit.prefetch_rate();
         }
     }
 

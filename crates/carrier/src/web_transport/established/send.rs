@@ -176,13 +176,9 @@ impl Established {
         let padded_length = if aligned_length <= max_length && ack.is_empty() { aligned_length } else { min_length };
         let (address, connection_id, length) =
             (self.path.address(), self.peer_ids.active_id(), overhead + padded_length);
-        for datagram in datagrams {
-            let frames = [std::mem::take(&mut first_frames), DATAGRAM_PREFIX, datagram];
-            self.protection.seal_packet(outbox.append(address, length), connection_id, &frames);
-        }
-        for packet in outbox.get_tail_mut(datagram_count * length).chunks_exact_mut(length) {
-            self.protection.protect_header(packet, 1 + connection_id.len());
-        }
+        (0..datagram_count).for_each(|_| _ = outbox.append(address, length));
+        let frames = datagrams.map(|datagram| [std::mem::take(&mut first_frames), DATAGRAM_PREFIX, datagram]);
+        self.protection.seal_packets((outbox.get_tail_mut(datagram_count * length), length), connection_id, frames);
         padded_length
     }
 
@@ -195,9 +191,9 @@ impl Established {
         outbox: &'a mut Outbox,
     ) -> &'a [u8] {
         let length = self.get_overhead() + frames.iter().map(|part| part.len()).sum::<usize>();
-        let packet = outbox.append(destination, length.max(min_length));
-        self.protection.seal_packet(packet, self.peer_ids.active_id(), frames);
-        self.protection.protect_header(packet, 1 + self.peer_ids.active_id().len());
+        let length = length.max(min_length);
+        let packet = outbox.append(destination, length);
+        self.protection.seal_packets((packet, length), self.peer_ids.active_id(), std::iter::once(frames));
         packet
     }
 }
