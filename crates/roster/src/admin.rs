@@ -9,10 +9,11 @@ use blindrelay_proto::{
     Counters, Entropy, Instant, Manifest, Node, Now, Outbox, Serial, Signer, StreamId, SubscriberId, Trust, TrustError,
     UnixTime,
 };
-use blindrelay_transport::{Endpoint, EndpointConfig};
+use blindrelay_transport::{Endpoint, EndpointConfig, Features};
 
 use crate::links::{Change, LinkEvent, NodeLinks};
-use crate::message::{Entry, NodeStatus, Refusal, Reply, Request};
+use crate::message::{Entry, NodeStatus, Refusal, RegisterValues, Reply, Request};
+use crate::packing::decode_runs;
 use crate::protocol::coordinator::{Coordinator, RequestError, RequestId};
 use crate::protocol::listing::Listing;
 use crate::protocol::operation::Kind;
@@ -126,7 +127,8 @@ pub struct AdminNode {
 impl AdminNode {
     /// Returns a client of the roster in the manifest of `trust`, and starts to connect.
     pub fn new(trust: Trust, signer: Signer, now: Now, entropy: Entropy) -> Self {
-        let mut endpoint = Endpoint::new(EndpointConfig::default(), entropy);
+        let features = Features::SUPPORTED.union(Features::PACKED_ROSTER_REQUESTS);
+        let mut endpoint = Endpoint::new(EndpointConfig { features, ..Default::default() }, entropy);
         let mut links = NodeLinks::for_client(trust, &signer, false);
         links.advance(now.instant, &mut endpoint);
         let coordinator =
@@ -224,6 +226,13 @@ impl AdminNode {
     /// Reads registers from a majority. Ends with [`AdminEvent::Read`] or [`AdminEvent::Failed`].
     pub fn start_read(&mut self, now: Now, channel: StreamId, subscribers: Vec<SubscriberId>) -> RequestId {
         self.start_request(now, Kind::Read, channel, subscribers)
+    }
+
+    /// Like [`start_read`](Self::start_read) of the [key](crate::tables::get_field_key) of `field` for each of `members`.
+    pub fn start_field_read(&mut self, now: Now, table: StreamId, field: u8, members: Vec<SubscriberId>) -> RequestId {
+        let request = self.allocate_request_id();
+        self.coordinator.start_field_read(now.instant, request, table, field, members);
+        request
     }
 
     /// Like [`start_read`](Self::start_read), in one round. A result may be on a minority only, so use it only to check that
@@ -359,7 +368,12 @@ impl AdminNode {
     fn send_batch_requests(&mut self) {
         while let Some((slot, request)) = self.coordinator.poll_request() {
             let Some(before) = self.links.get_serving_status(&self.endpoint, slot) else { continue };
-            self.links.send_request(&mut self.endpoint, slot, &request);
+            self.links.send_batch_request(
+                &mut self.endpoint,
+                slot,
+                &request,
+                self.coordinator.get_field_keys(&request),
+            );
             if let Request::Read { tag, .. } | Request::Prepare { tag, .. } | Request::Write { tag, .. } = request
                 && let Some(after) = self.links.get_serving_status(&self.endpoint, slot)
             {
@@ -429,6 +443,14 @@ impl AdminNode {
             Reply::Registers { tag, values, wall } => {
                 self.node_times.insert(slot, Now { instant: now, wall });
                 self.coordinator.handle_registers(now, slot, tag, values);
+            }
+            Reply::PackedRegisters { tag, values, wall, runs } => {
+                let Some(registers) = decode_runs(&runs) else { return };
+                self.handle_reply(
+                    now,
+                    slot,
+                    Reply::Registers { tag, values: RegisterValues { registers, ..values }, wall },
+                );
             }
             Reply::Acknowledgement { tag, result } => self.coordinator.handle_acknowledgement(now, slot, tag, result),
             Reply::Status { operation, status } => {

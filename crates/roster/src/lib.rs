@@ -19,6 +19,7 @@ pub mod message;
 #[cfg(feature = "server")]
 mod node;
 mod observer;
+mod packing;
 #[cfg(feature = "server")]
 mod presence;
 mod protocol;

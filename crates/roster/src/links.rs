@@ -9,14 +9,16 @@ use blindrelay_proto::{
     Identity, Instant, Manifest, ManifestHash, ManifestId, Now, Reachable, RosterEntry, Signed, Signer, Trust,
     TrustError, VerifyingKey,
 };
-use blindrelay_transport::{Endpoint, Event, Flow, LinkId, LinkStatus};
+use blindrelay_transport::{Endpoint, Event, Features, Flow, LinkId, LinkStatus};
 use serde::Serialize;
 
 use crate::DropReason;
 use crate::manifest_exchange::ManifestExchange;
 use crate::membership::Membership;
 use crate::message::{HELLO_CONTEXT, Hello, Principal, Reply, Request};
+use crate::packing::KeyListCache;
 use crate::protocol::quorum::get_blocking_count;
+use crate::tables::FieldKeys;
 
 /// A restarted node is silent on its old links. After this much silence plus a round trip, a second link is tried.
 const SILENCE_TIMEOUT: Duration = SLOW_PING_DELAY.saturating_add(PING_TIMEOUT);
@@ -77,6 +79,8 @@ struct Connection {
     exchange: Option<ManifestExchange>,
     /// Whether the node has announced on `link` that it is serving.
     is_serving: bool,
+    /// The key lists that the node has cached for `link`.
+    key_lists: KeyListCache<()>,
     refusal: Option<TrustError>,
     next_check: Instant,
 }
@@ -88,6 +92,7 @@ impl Connection {
         }
         self.exchange = None;
         self.is_serving = false;
+        self.key_lists = KeyListCache::default();
     }
 
     fn close(&mut self, endpoint: &mut Endpoint) {
@@ -305,6 +310,25 @@ impl NodeLinks {
     /// Returns the link to `slot` while its hello has no answer. The node processes further requests after that hello.
     pub fn get_unconfirmed_link(&self, slot: usize) -> Option<LinkId> {
         self.connections.get(slot).filter(|connection| connection.exchange.is_none())?.link
+    }
+
+    /// Like [`send_request`](Self::send_request), and packs `request` if the node supports that. `field_keys` is the
+    /// origin of the keys of a read.
+    pub fn send_batch_request(
+        &mut self,
+        endpoint: &mut Endpoint,
+        slot: usize,
+        request: &Request,
+        field_keys: Option<&FieldKeys>,
+    ) {
+        if let Connection { link: Some(link), is_serving: true, key_lists, .. } = &mut self.connections[slot]
+            && endpoint.has_feature(*link, Features::PACKED_ROSTER_REQUESTS)
+            && let Some(packed) = key_lists.pack_request(request, field_keys)
+        {
+            endpoint.send_message(*link, Flow::Bulk, encode(&packed).into());
+        } else {
+            self.send_request(endpoint, slot, request);
+        }
     }
 
     /// Sends `request` to every node that can answer it.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use blindrelay_proto::credential::Delegable;
 use blindrelay_proto::distribution::ClaimTag;
 use blindrelay_proto::id::truncate;
+use blindrelay_proto::signed::DetachedSignature;
 use blindrelay_proto::{
     Credential, Delegated, Incarnation, Manifest, ManifestId, Role, Serial, Signable, Signature, Signed, StreamId,
     SubscriberId, TrustError, UnixTime, VerifyingKey,
@@ -104,6 +105,60 @@ impl Delegable for Batch {
             }
         }
     }
+}
+
+/// A number of consecutive registers, and their common value.
+pub type RegisterRun = (u16, Register);
+
+/// The hash of the keys of a [`KeyList::Full`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyListDigest(pub [u8; 16]);
+
+/// The keys of a [`PackedRequest`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum KeyList {
+    /// The node caches these for the link.
+    Full(Vec<SubscriberId>),
+    /// The keys of a recent `Full` list on the link.
+    Cached(KeyListDigest),
+}
+
+/// A signed [`Batch`] of subscribers without its channel and keys.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PackedBatch {
+    /// The roster that the write is for.
+    pub membership: MembershipHash,
+    /// In the order of the keys.
+    pub registers: Vec<RegisterRun>,
+    /// The author's credential.
+    pub credential: Signed<Credential>,
+    /// Covers the unpacked batch.
+    pub signature: DetachedSignature,
+}
+
+/// The request that a [`PackedRequest`] stands for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum PackedOperation {
+    /// With a `field`, the keys are members, and the node reads [that field](crate::tables::get_field_key) of each.
+    Read {
+        field: Option<u8>,
+    },
+    Prepare(PackedBatch),
+    Write(PackedBatch),
+}
+
+/// A short form of a long [`Request::Read`], [`Request::Prepare`] or [`Request::Write`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PackedRequest {
+    /// The tag of that request.
+    pub tag: WriteTag,
+    /// The channel of the registers.
+    pub channel: StreamId,
+    /// The subscribers.
+    pub keys: KeyList,
+    /// The rest of that request.
+    pub operation: PackedOperation,
 }
 
 /// Names the queue of revocations that one instance of a node keeps for one publisher.
@@ -533,6 +588,8 @@ pub enum Request {
     End { incarnation: IncarnationRank },
     /// A key distributor's [`Restore`](Self::Restore) for `channel`.
     RestoreObserved { channel: StreamId, nonce: u64, receipts: Vec<Receipt> },
+    /// Only on the bulk flow of a link with the feature `PACKED_ROSTER_REQUESTS`.
+    Packed(Box<PackedRequest>),
 }
 
 /// A message from a node.
@@ -563,4 +620,6 @@ pub enum Reply {
     SignedProbe { reply: Box<ProbeReply>, log_length: u64, signature: Signature },
     /// Answers [`Request::Restore`] with the end of the log of each recent instance, the current one last.
     Instances { nonce: u64, instances: Vec<Cursor> },
+    /// Replaces [`Reply::Registers`] in answer to [`Request::Packed`]. `runs` has the registers that `values` omits.
+    PackedRegisters { tag: WriteTag, values: RegisterValues, wall: UnixTime, runs: Vec<RegisterRun> },
 }

@@ -9,8 +9,8 @@ use blindrelay_proto::codec::{decode, encode};
 use blindrelay_proto::manifest_fetch::{ManifestFetcher, ManifestResponder};
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{
-    Counters, Delegated, Entropy, Identity, Incarnation, Instant, ManifestId, Node, Now, Outbox, Role, StreamId, Trust,
-    TrustError, UnixTime, VerifyingKey,
+    Counters, Delegated, Entropy, Identity, Incarnation, Instant, ManifestId, Node, Now, Outbox, Role, StreamId,
+    SubscriberId, Trust, TrustError, UnixTime, VerifyingKey,
 };
 use blindrelay_transport::{Endpoint, EndpointConfig, Event, Features, LinkId};
 
@@ -22,6 +22,7 @@ use crate::message::{
     ManifestUpdate, NodeState, NodeStatus, Principal, ProbeReply, ProbeRequest, RECEIPT_CONTEXT, Receipt, Refusal,
     RegisterValues, Reply, Request, Update, WriteTag,
 };
+use crate::packing::{KeyListCache, pack_reply};
 use crate::presence::{Occupancy, Presence};
 use crate::protocol::registration::get_max_incarnation_number;
 use crate::protocol::replica::{Completion, HistoryLimits, Limits, Replica};
@@ -88,6 +89,7 @@ struct Session {
     /// A link with another membership can only exchange manifests.
     has_same_membership: bool,
     exchange: ManifestExchange,
+    key_lists: KeyListCache<Vec<SubscriberId>>,
 }
 
 impl Session {
@@ -137,7 +139,7 @@ impl RosterNode {
         let peers = NodeLinks::new(trust, identity.clone(), Principal::Node(signing_key), true);
         let assignment = peers.membership().find_assignment(&signing_key)?;
         let limits = Limits { max_entry_count, history: HISTORY_LIMITS };
-        let features = Features::WITH_DISTRIBUTOR_RECEIPTS;
+        let features = Features::WITH_DISTRIBUTOR_RECEIPTS.union(Features::PACKED_ROSTER_REQUESTS);
         let endpoint =
             Endpoint::new(EndpointConfig { identity: Some(identity), features, ..Default::default() }, entropy.fork());
         let mut replica = Replica::new(BootId(entropy.generate_array()), assignment, stored, limits);
@@ -345,6 +347,7 @@ impl RosterNode {
             principal: hello.principal,
             has_same_membership: hello.membership == self.peers.membership().hash,
             exchange: ManifestExchange::new(trust.manifest_id(), hello.manifest),
+            key_lists: KeyListCache::default(),
         };
         session.exchange.is_peer_withholding = matches!(&session.principal, Principal::Client(credential)
             if matches!(credential.get_unverified().role, Role::Administrator | Role::Monitor | Role::Membership(_)));
@@ -364,8 +367,21 @@ impl RosterNode {
         }
     }
 
+    /// Closes `link` if a packed `request` is invalid, so that the client repeats it with an empty cache.
+    fn unpack_request(&mut self, link: LinkId, request: Request) -> Result<Request, DropReason> {
+        let Request::Packed(packed) = request else { return Ok(request) };
+        let session = self.sessions.get_mut(&link).ok_or(DropReason::UnauthenticatedRequest)?;
+        session.key_lists.unpack_request(*packed).ok_or_else(|| {
+            self.sessions.remove(&link);
+            self.endpoint.close(link);
+            DropReason::MalformedMessage
+        })
+    }
+
     fn handle_request(&mut self, now: Now, link: LinkId, payload: &[u8], is_datagram: bool) -> Result<(), DropReason> {
         let request = decode(payload).map_err(|_| DropReason::MalformedMessage)?;
+        let is_packed = matches!(request, Request::Packed(_));
+        let request = self.unpack_request(link, request)?;
         let Some(session) = self.sessions.get(&link) else {
             let Request::Hello(hello) = request else { return Err(DropReason::UnauthenticatedRequest) };
             self.handle_hello(now, link, *hello);
@@ -465,6 +481,7 @@ impl RosterNode {
             _ => return Err(DropReason::UnauthorizedRequest),
         };
         let reply = reply.ok_or(DropReason::Recovering)?;
+        let reply = if is_packed { pack_reply(reply) } else { reply };
         if is_datagram {
             self.endpoint.send_datagram(link, &encode(&reply));
         } else {

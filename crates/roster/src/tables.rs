@@ -37,6 +37,17 @@ pub fn get_issuer_id(key: &VerifyingKey) -> SubscriberId {
     SubscriberId(truncate(&key.0))
 }
 
+/// Returns the key of the field with the number `field` of `member`, which is an ID, or empty for a field of all members.
+pub fn get_field_key(member: &[u8], field: u8) -> SubscriberId {
+    SubscriberId(truncate(&hash_parts("blindrelay member event", &[member, &[field]])))
+}
+
+/// The [keys](get_field_key) of one field of `members`.
+pub(crate) struct FieldKeys {
+    pub field: u8,
+    pub members: Vec<SubscriberId>,
+}
+
 impl Table {
     /// Returns the ID under which nodes store this table of `channel`.
     pub fn get_id(self, channel: StreamId) -> StreamId {

@@ -22,11 +22,18 @@ impl Features {
     pub const KEYFRAME_REQUESTS: Self = Self(1 << 4);
     /// A roster node signs the revocations that it sends to a key distributor, which may return them.
     pub const DISTRIBUTOR_RECEIPTS: Self = Self(1 << 5);
+    /// A roster node accepts packed requests.
+    pub const PACKED_ROSTER_REQUESTS: Self = Self(1 << 8);
     /// What every endpoint of this release offers.
     pub const SUPPORTED: Self = Self(Self::AES_GCM_SIV.0 | Self::KEYFRAME_REQUESTS.0);
     /// What roster nodes, and a key distributor's links to them, offer.
     pub const WITH_DISTRIBUTOR_RECEIPTS: Self = Self(Self::SUPPORTED.0 | Self::DISTRIBUTOR_RECEIPTS.0);
     const CIPHER_MASK: u32 = 0x0f;
+
+    /// Returns the features that `self` or `other` has.
+    pub const fn union(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
 
     /// Returns whether `self` has every feature of `other`.
     pub fn contains(self, other: Self) -> bool {

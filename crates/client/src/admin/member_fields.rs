@@ -1,9 +1,8 @@
 //! The registers that the membership service and the commands keep about one member, and where the roster has them.
 
-use blindrelay_proto::id::{hash_parts, truncate};
 use blindrelay_proto::{Serial, StreamId, SubscriberId};
 use blindrelay_roster::register::{GAP_SUBSCRIBER, METADATA_CHANNEL};
-use blindrelay_roster::tables::Table;
+use blindrelay_roster::tables::{Table, get_field_key};
 
 use super::{Register, SubscriberState};
 
@@ -79,16 +78,20 @@ impl MemberField {
 
     /// Returns the key of this field for the member `id`.
     pub fn get_key(self, id: SubscriberId) -> SubscriberId {
-        let hash_key = |id: &[u8]| SubscriberId(truncate(&hash_parts("blindrelay member event", &[id, &[self as u8]])));
         match self {
             Self::Subscriber | Self::RemovalRecord => id,
             Self::GapSerial => GAP_SUBSCRIBER,
             // No ticket has these serials.
             Self::ReadmittedSerial => id.get_suspension_key(Serial(0)),
             Self::RemovedActivation => id.get_suspension_key(Serial(u32::MAX)),
-            Self::InvertedStartTime => hash_key(&[]),
-            _ => hash_key(&id.0),
+            Self::InvertedStartTime => get_field_key(&[], self as u8),
+            _ => get_field_key(&id.0, self as u8),
         }
+    }
+
+    /// Returns the number of this field, if its key is the result of [`get_field_key`] for each member.
+    pub(super) fn get_hashed_number(self) -> Option<u8> {
+        (self <= Self::IssuedSerial).then_some(self as u8)
     }
 
     /// Returns this field with the register that stores the number `value`. A nearly full roster refuses new active

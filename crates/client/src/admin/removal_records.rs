@@ -120,14 +120,15 @@ impl RosterClient {
                 }
                 result => result.map(|()| BTreeSet::new())?,
             };
-            let keys = ids.iter().flat_map(|id| [*id, MemberField::IssuedSerial.get_key(*id)]).collect();
-            let (values, registers) = tokio::try_join!(
-                self.read_registers(timeout, table, keys),
-                self.read_registers(timeout, channel, ids.clone())
+            let read_field = |field| self.read_field(timeout, channel, field, ids.clone());
+            let (records, issued, registers) = tokio::try_join!(
+                read_field(MemberField::RemovalRecord),
+                read_field(MemberField::IssuedSerial),
+                read_field(MemberField::Subscriber)
             )?;
-            for ((id, values), register) in ids.into_iter().zip(values.chunks(2)).zip(registers) {
-                let record = RemovalRecord::from_register(values[0]);
-                match record.get_raised_bound(values[1].revoked_serial, register) {
+            for (index, id) in ids.into_iter().enumerate() {
+                let record = RemovalRecord::from_register(records[index]);
+                match record.get_raised_bound(issued[index].revoked_serial, registers[index]) {
                     Some(bound) if !unrecorded_ids.contains(&id) => pending.push((id, bound)),
                     _ => groups.entry(record.get_bound().max(clock_serial)).or_default().push(id),
                 }
@@ -144,8 +145,7 @@ impl RosterClient {
         ids: &[SubscriberId],
         clock_serial: Serial,
     ) -> Result<Vec<(SubscriberId, Register)>, AdminError> {
-        let keys = ids.iter().map(|id| MemberField::Activation.get_key(*id)).collect();
-        let activations = self.read_registers(timeout, MemberField::Activation.get_table(channel), keys).await?;
+        let activations = self.read_field(timeout, channel, MemberField::Activation, ids.to_vec()).await?;
         let early = ids.iter().zip(activations).filter(|(_, activation)| activation.revoked_serial > clock_serial);
         let entries = Vec::from_iter(early.map(|(id, activation)| {
             (MemberField::RemovedActivation.get_key(*id), Register::removed(activation.revoked_serial))

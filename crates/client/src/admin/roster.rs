@@ -10,7 +10,7 @@ use blindrelay_roster::register::{GAP_SUBSCRIBER, METADATA_CHANNEL, get_clock_se
 use blindrelay_roster::{AdminEvent, AdminNode, Issuance, NodeReport, Register, RequestId, SubscriberState};
 use tokio::sync::oneshot;
 
-use super::AdminError;
+use super::{AdminError, MemberField};
 use crate::sdk::driver::{Driven, Driver, QueuedEvent};
 use crate::{CarrierEvent, Error, NetworkOptions};
 
@@ -361,6 +361,24 @@ impl RosterClient {
         ids: Vec<SubscriberId>,
     ) -> Result<Vec<Register>, AdminError> {
         let event = self.submit_request(timeout, move |node, now| node.start_read(now, channel, ids)).await?;
+        let AdminEvent::Read { registers, .. } = event else { unreachable!("a read ends with registers") };
+        Ok(registers)
+    }
+
+    /// Returns the register of `field` for each of the members `ids` of `channel`.
+    pub async fn read_field(
+        &self,
+        timeout: Duration,
+        channel: StreamId,
+        field: MemberField,
+        ids: Vec<SubscriberId>,
+    ) -> Result<Vec<Register>, AdminError> {
+        let table = field.get_table(channel);
+        let start_read = move |node: &mut AdminNode, now| match field.get_hashed_number() {
+            Some(number) => node.start_field_read(now, table, number, ids),
+            None => node.start_read(now, table, ids.into_iter().map(|id| field.get_key(id)).collect()),
+        };
+        let event = self.submit_request(timeout, start_read).await?;
         let AdminEvent::Read { registers, .. } = event else { unreachable!("a read ends with registers") };
         Ok(registers)
     }

@@ -13,7 +13,7 @@ use crate::message::{
     Batch, BootId, Entry, MAX_BATCH_ENTRY_COUNT, MembershipHash, Refusal, RegisterValues, Request, Update, WriteTag,
 };
 use crate::register::Register;
-use crate::tables::can_write;
+use crate::tables::{FieldKeys, can_write, get_field_key};
 
 const MAX_PENDING_REQUEST_COUNT: usize = 1 << 20;
 /// The limits on operations in flight. Requests beyond them wait, and are merged into larger batches.
@@ -21,6 +21,9 @@ const MAX_OPERATION_COUNT: usize = 256;
 const MAX_IN_FLIGHT_ENTRY_COUNT: usize = 16 * MAX_BATCH_ENTRY_COUNT;
 /// A request for at most this many subscribers is exempt from `MAX_IN_FLIGHT_ENTRY_COUNT`, so that no import delays it.
 const MAX_SHORT_REQUEST_ENTRY_COUNT: usize = 64;
+/// A short request that writes waits for the first round of an operation of its class, for at most this long after that
+/// has started. So a burst of requests shares signatures and messages, the more the slower the nodes answer.
+const MAX_COALESCING_DELAY: Duration = Duration::from_millis(100);
 /// A client that may not write a register back repeats its read at this interval until the nodes agree.
 const READ_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -53,6 +56,8 @@ pub type Outcome = (RequestId, Result<(Kind, Vec<Register>), RequestError>);
 struct RequestClass {
     kind: Kind,
     channel: StreamId,
+    /// With a value, the subscribers are members, and the keys are those of this field.
+    field: Option<u8>,
     /// Whether the supplied registers may use the reserve for removals, which a batch with any other may not.
     uses_reserve: bool,
 }
@@ -81,7 +86,11 @@ enum StageRequest {
 
 /// One batch, made of ranges of the subscribers of requests.
 struct Operation {
-    channel: StreamId,
+    class: RequestClass,
+    /// Until when new requests of `class` are deferred. `None` after the first round, and for a read, which is unsigned.
+    coalescing_end: Option<Instant>,
+    /// The origin of the keys of `batch`, if `class` has a field.
+    field_keys: Option<FieldKeys>,
     parts: Vec<(RequestId, Range<usize>)>,
     batch: BatchOperation,
     request: StageRequest,
@@ -103,7 +112,7 @@ impl Operation {
             let request = match &self.request {
                 _ if round == Round::Confirm => Request::Confirm { tag },
                 StageRequest::Read => {
-                    Request::Read { tag, channel: self.channel, subscribers: self.batch.subscribers.clone() }
+                    Request::Read { tag, channel: self.class.channel, subscribers: self.batch.subscribers.clone() }
                 }
                 StageRequest::Prepare(batch) => Request::Prepare { tag, batch: batch.clone() },
                 StageRequest::Write(batch) => Request::Write { tag, batch: batch.clone() },
@@ -122,6 +131,9 @@ pub struct Coordinator {
     deadlines: BTreeSet<(Instant, RequestId)>,
     /// The requests with subscribers that are not part of an operation yet.
     waiting: BTreeSet<RequestId>,
+    /// The requests that join `waiting` at `release_time`, or when the first round of an operation ends.
+    deferred: Vec<RequestId>,
+    release_time: Option<Instant>,
     operations: BTreeMap<u64, Operation>,
     next_operation: u64,
     /// The latest progress of any operation, which is also that of the `waiting` requests.
@@ -142,6 +154,8 @@ impl Coordinator {
             requests: BTreeMap::new(),
             deadlines: BTreeSet::new(),
             waiting: BTreeSet::new(),
+            deferred: Vec::new(),
+            release_time: None,
             operations: BTreeMap::new(),
             next_operation: 0,
             progress_time: Instant::ZERO,
@@ -156,6 +170,7 @@ impl Coordinator {
         self.extend_deadlines();
         self.membership = membership;
         self.node_count = node_count;
+        self.release_deferred_requests();
         self.operations.clear();
         self.output.clear();
         for request in self.requests.values_mut() {
@@ -167,9 +182,27 @@ impl Coordinator {
 
     /// Starts a request for the subscribers of `entries`, whose registers are minimum values.
     pub fn start_request(&mut self, now: Instant, id: RequestId, kind: Kind, channel: StreamId, entries: Vec<Entry>) {
+        let uses_reserve = entries.iter().all(|(_, register)| register.state.requires_readmission());
+        self.insert_request(now, id, RequestClass { kind, channel, field: None, uses_reserve }, entries);
+    }
+
+    /// Starts a read of the key of `field` for each of `members`.
+    pub fn start_field_read(
+        &mut self,
+        now: Instant,
+        id: RequestId,
+        channel: StreamId,
+        field: u8,
+        members: Vec<SubscriberId>,
+    ) {
+        let class = RequestClass { kind: Kind::Read, channel, field: Some(field), uses_reserve: false };
+        self.insert_request(now, id, class, members.into_iter().map(|member| (member, Register::default())).collect());
+    }
+
+    fn insert_request(&mut self, now: Instant, id: RequestId, class: RequestClass, entries: Vec<Entry>) {
         let (subscribers, min_registers): (Vec<_>, Vec<_>) = entries.into_iter().unzip();
         if subscribers.is_empty() {
-            return self.outcomes.push_back((id, Ok((kind, Vec::new()))));
+            return self.outcomes.push_back((id, Ok((class.kind, Vec::new()))));
         }
         if self.requests.len() >= MAX_PENDING_REQUEST_COUNT {
             return self.outcomes.push_back((id, Err(RequestError::Refused(Refusal::Busy))));
@@ -179,9 +212,8 @@ impl Coordinator {
         subscribers.sort_unstable();
         let deadline = now + self.timeout;
         let is_short = subscribers.len() <= MAX_SHORT_REQUEST_ENTRY_COUNT;
-        let uses_reserve = min_registers.iter().all(|register| register.state.requires_readmission());
         let request = PendingRequest {
-            class: RequestClass { kind, channel, uses_reserve },
+            class,
             subscribers,
             min_registers,
             registers,
@@ -192,10 +224,26 @@ impl Coordinator {
         };
         self.requests.insert(id, request);
         self.deadlines.insert((deadline, id));
-        self.waiting.insert(id);
-        if is_short && self.operations.len() < MAX_OPERATION_COUNT / 2 && self.is_entry_limit_reached() {
-            self.start_operation(id);
+        let is_entry_limit_reached = self.is_entry_limit_reached();
+        if let Some(time) = self.find_coalescing_end(now, class).filter(|_| is_short && !is_entry_limit_reached) {
+            self.release_time = find_earliest([self.release_time, Some(time)]);
+            return self.deferred.push(id);
         }
+        self.waiting.insert(id);
+        if is_short && self.operations.len() < MAX_OPERATION_COUNT / 2 && is_entry_limit_reached {
+            self.start_operation(now, id);
+        }
+    }
+
+    /// Returns the latest time until which a new request of `class` is deferred, if it is.
+    fn find_coalescing_end(&self, now: Instant, class: RequestClass) -> Option<Instant> {
+        let operations = self.operations.values().filter(|operation| operation.class == class);
+        operations.filter_map(|operation| operation.coalescing_end).max().filter(|end| *end > now)
+    }
+
+    fn release_deferred_requests(&mut self) {
+        self.release_time = None;
+        self.waiting.extend(self.deferred.drain(..).filter(|id| self.requests.contains_key(id)));
     }
 
     /// Reports that the request of `operation` has advanced in a send queue at `time`.
@@ -249,10 +297,13 @@ impl Coordinator {
                 operation.send_requests(*id, &mut self.output);
             }
         }
+        if self.release_time.is_some_and(|time| time <= now) {
+            self.release_deferred_requests();
+        }
         while self.can_start_operation()
             && let Some(&id) = self.waiting.first()
         {
-            self.start_operation(id);
+            self.start_operation(now, id);
         }
     }
 
@@ -266,8 +317,8 @@ impl Coordinator {
     }
 
     /// Makes one operation of the waiting requests from `first_id` that have its class.
-    fn start_operation(&mut self, first_id: RequestId) {
-        let class @ RequestClass { kind, channel, .. } = self.requests[&first_id].class;
+    fn start_operation(&mut self, now: Instant, first_id: RequestId) {
+        let class = self.requests[&first_id].class;
         let (mut parts, mut subscribers, mut started_ids) = (Vec::new(), Vec::new(), Vec::new());
         for &id in self.waiting.range(first_id..).take(MAX_BATCH_ENTRY_COUNT) {
             let Some(request) = self.requests.get_mut(&id).filter(|request| request.class == class) else { continue };
@@ -284,9 +335,15 @@ impl Coordinator {
             }
         }
         started_ids.iter().for_each(|id| _ = self.waiting.remove(id));
-        let (batch, stage) = BatchOperation::new(kind, subscribers, self.node_count);
+        let field_keys = class.field.map(|field| {
+            let replace_member = |(key, _): &mut Entry| std::mem::replace(key, get_field_key(&key.0, field));
+            FieldKeys { field, members: subscribers.iter_mut().map(replace_member).collect() }
+        });
+        let (batch, stage) = BatchOperation::new(class.kind, subscribers, self.node_count);
         let operation = Operation {
-            channel,
+            class,
+            coalescing_end: (!matches!(class.kind, Kind::Read | Kind::Peek)).then(|| now + MAX_COALESCING_DELAY),
+            field_keys,
             parts,
             batch,
             request: StageRequest::Read,
@@ -301,7 +358,7 @@ impl Coordinator {
     fn start_stage(&mut self, mut operation: Operation, stage: Stage) {
         let sign_batch = |entries| {
             let update = Update::Subscribers(entries);
-            Box::new(self.signer.sign(Batch { membership: self.membership, channel: operation.channel, update }))
+            Box::new(self.signer.sign(Batch { membership: self.membership, channel: operation.class.channel, update }))
         };
         operation.request = match stage {
             Stage::Read => StageRequest::Read,
@@ -350,6 +407,9 @@ impl Coordinator {
             operation.progress_time = now;
             (self.progress_time, self.has_new_progress) = (now, true);
         }
+        if has_ended_round && operation.coalescing_end.take().is_some() {
+            self.release_deferred_requests();
+        }
         match transition {
             None => {
                 operation.send_requests(id, &mut self.output);
@@ -357,7 +417,7 @@ impl Coordinator {
             }
             Some(Transition::Start(_))
                 if operation.batch.kind == Kind::Read
-                    && !can_write(self.signer.credential.get_unverified(), operation.channel) =>
+                    && !can_write(self.signer.credential.get_unverified(), operation.class.channel) =>
             {
                 let (batch, stage) = operation.batch.create_repetition();
                 let retry_time = Some(now + READ_RETRY_INTERVAL);
@@ -413,6 +473,12 @@ impl Coordinator {
         self.output.pop_front()
     }
 
+    /// Returns the origin of the keys of `request`, if it is the read of a field.
+    pub fn get_field_keys(&self, request: &Request) -> Option<&FieldKeys> {
+        let Request::Read { tag, .. } = request else { return None };
+        self.operations.get(&tag.operation)?.field_keys.as_ref()
+    }
+
     pub fn poll_outcome(&mut self) -> Option<Outcome> {
         self.outcomes.pop_front()
     }
@@ -422,6 +488,6 @@ impl Coordinator {
             return Some(Instant::ZERO);
         }
         let retry_times = self.operations.values().map(|operation| operation.retry_time);
-        find_earliest(retry_times.chain([self.deadlines.first().map(|(deadline, _)| *deadline)]))
+        find_earliest(retry_times.chain([self.release_time, self.deadlines.first().map(|(deadline, _)| *deadline)]))
     }
 }

@@ -15,7 +15,7 @@ use blindrelay_roster::{
 use crate::fixture::{CHANNEL, NEVER, Organization, Publisher, create_records, create_subscribers};
 
 const TICK: Duration = Duration::from_millis(1);
-const ADMIN_PORT: usize = 100;
+pub const ADMIN_PORT: usize = 100;
 pub const FIRST_PUBLISHER_PORT: usize = 101;
 
 pub fn get_address(port: usize) -> SocketAddr {
@@ -265,6 +265,20 @@ impl Cluster {
         }
     }
 
+    fn send_datagrams(&mut self, port: usize, outbox: &mut Outbox) {
+        for transmit in outbox.iter() {
+            self.in_transit.extend(transmit.datagrams().map(|bytes| (port, transmit.destination, bytes.to_vec())));
+        }
+        outbox.clear();
+    }
+
+    /// Advances the administrator within the current tick, as a driver does after each call.
+    pub fn advance_admin(&mut self) {
+        let mut outbox = Outbox::default();
+        self.admin.advance(self.now, &mut outbox);
+        self.send_datagrams(ADMIN_PORT, &mut outbox);
+    }
+
     /// Advances only the nodes that have input or a due timeout, so that a missing timeout shows.
     fn run_tick(&mut self) {
         self.now.instant += TICK;
@@ -284,10 +298,7 @@ impl Cluster {
             if receivers.contains(&port) || node.poll_timeout().is_some_and(|timeout| timeout <= now.instant) {
                 node.advance(now, &mut outbox);
             }
-            for transmit in outbox.iter() {
-                self.in_transit.extend(transmit.datagrams().map(|bytes| (port, transmit.destination, bytes.to_vec())));
-            }
-            outbox.clear();
+            self.send_datagrams(port, &mut outbox);
         }
         for Machine { node, disk, fsync_end, is_manifest_read_only } in &mut self.machines {
             let Some(node) = node.as_mut().map(Impaired::node_mut) else { continue };

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use blindrelay_net::Impairment;
-use blindrelay_proto::Serial;
+use blindrelay_proto::{Serial, SubscriberId};
 use blindrelay_roster::SubscriberState::{Absent, Active, Removed};
-use blindrelay_roster::{AdminEvent, NodeState, Refusal, RequestError, WatcherEvent};
+use blindrelay_roster::tables::get_field_key;
+use blindrelay_roster::{AdminEvent, NodeState, Refusal, Register, RequestError, WatcherEvent};
 
-use crate::cluster::{Cluster, get_lossy_link};
+use crate::cluster::{ADMIN_PORT, Cluster, get_lossy_link};
 use crate::fixture::{CHANNEL, create_subscribers};
 
 #[test]
@@ -53,6 +54,50 @@ fn serials_keep_their_order_across_split_and_merged_batches() {
         let expected = indices.map(|index| Some(Serial(1 + u32::from((8_000..17_000).contains(&index)))));
         assert!(issuances.iter().map(|issuance| issuance.serial).eq(expected));
     }
+}
+
+#[test]
+fn burst_of_single_removals_shares_its_writes() {
+    let mut cluster = Cluster::start(1);
+    cluster.read_states(0..1);
+    let start_removal = |index| {
+        let request = cluster.start_removal(index..index + 1);
+        cluster.advance_admin();
+        request
+    };
+    for request in Vec::from_iter((0..100).map(start_removal)) {
+        assert!(matches!(cluster.wait_for_result(request), AdminEvent::Removed { .. }));
+    }
+    assert_eq!(cluster.get_node(0).get_stats().write_count, 2);
+}
+
+#[test]
+fn bulk_requests_send_each_key_once_on_each_link() {
+    const MEMBER_COUNT: usize = 10_000;
+    const FIELD: u8 = 9;
+    let mut cluster = Cluster::start(3);
+    let members = create_subscribers(0..MEMBER_COUNT);
+    let entry = (get_field_key(&members[7].0, FIELD), Register::removed(Serial(5)));
+    let write = cluster.admin.node_mut().start_write(cluster.now, CHANNEL, vec![entry]);
+    cluster.wait_for_result(write);
+    let mut expected = vec![Register::default(); MEMBER_COUNT];
+    expected[7] = entry.1;
+    let check_field = |cluster: &mut Cluster| {
+        let request = cluster.admin.node_mut().start_field_read(cluster.now, CHANNEL, FIELD, members.clone());
+        assert!(cluster.wait_for_result(request) == AdminEvent::Read { request, registers: expected.clone() });
+    };
+    check_field(&mut cluster);
+    cluster.remove_subscribers(0..MEMBER_COUNT);
+    assert_eq!(cluster.read_states(0..MEMBER_COUNT), [Removed; MEMBER_COUNT]);
+    let length_per_key = cluster.traffic[&ADMIN_PORT] / 3 / MEMBER_COUNT;
+    assert!(length_per_key < 2 * size_of::<SubscriberId>(), "{length_per_key} bytes for each key and node");
+
+    // The only majority then has a node with an empty cache.
+    cluster.cut_power(0);
+    cluster.start_node(0);
+    cluster.wait_until_serving();
+    cluster.cut_power(1);
+    check_field(&mut cluster);
 }
 
 #[test]
