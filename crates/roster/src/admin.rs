@@ -9,7 +9,7 @@ use blindrelay_proto::{
     Counters, Entropy, Instant, Manifest, Node, Now, Outbox, Serial, Signer, StreamId, SubscriberId, Trust, TrustError,
     UnixTime,
 };
-use blindrelay_transport::{Endpoint, EndpointConfig, Features};
+use blindrelay_transport::{Endpoint, EndpointConfig};
 
 use crate::links::{Change, LinkEvent, NodeLinks};
 use crate::message::{Entry, NodeStatus, Refusal, RegisterValues, Reply, Request};
@@ -127,8 +127,7 @@ pub struct AdminNode {
 impl AdminNode {
     /// Returns a client of the roster in the manifest of `trust`, and starts to connect.
     pub fn new(trust: Trust, signer: Signer, now: Now, entropy: Entropy) -> Self {
-        let features = Features::SUPPORTED.union(Features::PACKED_ROSTER_REQUESTS);
-        let mut endpoint = Endpoint::new(EndpointConfig { features, ..Default::default() }, entropy);
+        let mut endpoint = Endpoint::new(EndpointConfig::default(), entropy);
         let mut links = NodeLinks::for_client(trust, &signer, false);
         links.advance(now.instant, &mut endpoint);
         let coordinator =
@@ -451,6 +450,10 @@ impl AdminNode {
                     slot,
                     Reply::Registers { tag, values: RegisterValues { registers, ..values }, wall },
                 );
+            }
+            Reply::Stored { tag, boot, peer_boots } => {
+                self.coordinator.record_peer_boots(slot, tag, boot, peer_boots);
+                self.handle_reply(now, slot, Reply::Acknowledgement { tag, result: Ok(boot) });
             }
             Reply::Acknowledgement { tag, result } => self.coordinator.handle_acknowledgement(now, slot, tag, result),
             Reply::Status { operation, status } => {

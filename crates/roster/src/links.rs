@@ -20,6 +20,8 @@ use crate::packing::KeyListCache;
 use crate::protocol::quorum::get_blocking_count;
 use crate::tables::FieldKeys;
 
+/// The optional messages that only links to roster nodes have.
+pub(crate) const ROSTER_FEATURES: Features = Features::PACKED_ROSTER_REQUESTS.union(Features::ROSTER_CRASH_VECTORS);
 /// A restarted node is silent on its old links. After this much silence plus a round trip, a second link is tried.
 const SILENCE_TIMEOUT: Duration = SLOW_PING_DELAY.saturating_add(PING_TIMEOUT);
 const RECONNECT_DELAY: Duration = Duration::from_millis(50);
@@ -452,8 +454,11 @@ impl NodeLinks {
             let connection = &mut self.connections[slot];
             connection.next_check = connection.get_silence_time(endpoint);
             if connection.next_check <= now {
+                // A congested link pings rarely, and replacing it would repeat its whole transfer.
+                connection.link.into_iter().for_each(|link| endpoint.send_ping(link));
                 let contacts = self.membership.nodes[slot].list_contacts();
-                connection.candidates = contacts.map(|contact| endpoint.connect(now, contact, 0)).collect();
+                connection.candidates =
+                    contacts.map(|contact| endpoint.connect_with_features(now, contact, ROSTER_FEATURES)).collect();
             }
         }
     }

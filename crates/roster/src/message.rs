@@ -33,6 +33,9 @@ pub type Entry = (SubscriberId, Register);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct BootId(pub [u8; 16]);
 
+/// A node's crash vector: by slot, the latest instance of each peer whose sync the node has answered.
+pub type PeerBoots = Vec<Option<BootId>>;
+
 /// The hash of the organization's key and the keys of all roster nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct MembershipHash(pub [u8; 16]);
@@ -465,8 +468,8 @@ pub struct RegisterValues {
     pub is_stored: bool,
     /// No removal may write a lower serial.
     pub gap_serial: Serial,
-    /// For [`Request::Prepare`], by slot, the latest instance of each peer whose sync the node has answered.
-    pub peer_boots: Vec<Option<BootId>>,
+    /// Nodes up to the release 0.4.0 leave it empty for a read.
+    pub peer_boots: PeerBoots,
 }
 
 /// A listing divides subscribers into this many buckets, by the remainder of the first byte of their IDs.
@@ -569,7 +572,7 @@ pub enum Request {
     Read { tag: WriteTag, channel: StreamId, subscribers: Vec<SubscriberId> },
     /// The first round of a write.
     Write { tag: WriteTag, batch: Box<Delegated<Batch>> },
-    /// The second round of a write.
+    /// The second round of a write or read, unless the crash vectors of the first agree.
     Confirm { tag: WriteTag },
     /// Recovery and anti-entropy between nodes.
     Sync(SyncRequest),
@@ -622,4 +625,6 @@ pub enum Reply {
     Instances { nonce: u64, instances: Vec<Cursor> },
     /// Replaces [`Reply::Registers`] in answer to [`Request::Packed`]. `runs` has the registers that `values` omits.
     PackedRegisters { tag: WriteTag, values: RegisterValues, wall: UnixTime, runs: Vec<RegisterRun> },
+    /// Replaces the [`Reply::Acknowledgement`] of a durable write on a link with the feature `ROSTER_CRASH_VECTORS`.
+    Stored { tag: WriteTag, boot: BootId, peer_boots: PeerBoots },
 }

@@ -14,13 +14,13 @@ use blindrelay_proto::{
 };
 use blindrelay_transport::{Endpoint, EndpointConfig, Event, Features, LinkId};
 
-use crate::links::{Change, LinkEvent, NodeLinks, send_message, send_ordered_message};
+use crate::links::{Change, LinkEvent, NodeLinks, ROSTER_FEATURES, send_message, send_ordered_message};
 use crate::manifest_exchange::ManifestExchange;
 use crate::membership::MembershipError;
 use crate::message::{
     Assignment, Batch, BootId, FeedRequest, HELLO_CONTEXT, Hello, MAX_BATCH_ENTRY_COUNT, MAX_RECEIPT_COUNT,
-    ManifestUpdate, NodeState, NodeStatus, Principal, ProbeReply, ProbeRequest, RECEIPT_CONTEXT, Receipt, Refusal,
-    RegisterValues, Reply, Request, Update, WriteTag,
+    ManifestUpdate, NodeState, NodeStatus, PeerBoots, Principal, ProbeReply, ProbeRequest, RECEIPT_CONTEXT, Receipt,
+    Refusal, RegisterValues, Reply, Request, Update, WriteTag,
 };
 use crate::packing::{KeyListCache, pack_reply};
 use crate::presence::{Occupancy, Presence};
@@ -139,7 +139,7 @@ impl RosterNode {
         let peers = NodeLinks::new(trust, identity.clone(), Principal::Node(signing_key), true);
         let assignment = peers.membership().find_assignment(&signing_key)?;
         let limits = Limits { max_entry_count, history: HISTORY_LIMITS };
-        let features = Features::WITH_DISTRIBUTOR_RECEIPTS.union(Features::PACKED_ROSTER_REQUESTS);
+        let features = Features::WITH_DISTRIBUTOR_RECEIPTS.union(ROSTER_FEATURES);
         let endpoint =
             Endpoint::new(EndpointConfig { identity: Some(identity), features, ..Default::default() }, entropy.fork());
         let mut replica = Replica::new(BootId(entropy.generate_array()), assignment, stored, limits);
@@ -433,8 +433,7 @@ impl RosterNode {
                 return Err(DropReason::MalformedMessage);
             }
             (Request::Read { tag, channel, subscribers }, _) if can_read(channel) => {
-                let values = self.replica.read_registers(&channel, &subscribers);
-                values.map(|values| Reply::Registers { tag, values, wall: now.wall })
+                self.create_registers_reply(now, tag, &channel, &subscribers)
             }
             (Request::List { tag, channel, start, bucket_mask }, _) if can_read(channel) => {
                 self.replica.list_holders(&channel, start, bucket_mask).map(|page| Reply::Holders { tag, page })
@@ -445,14 +444,7 @@ impl RosterNode {
                 };
                 self.handle_write(now, link, tag, &batch, false)?;
                 let subscribers: Vec<_> = entries.iter().map(|(subscriber, _)| *subscriber).collect();
-                let keys = self.peers.list_signing_keys();
-                let peer_boots = keys.iter().map(|key| self.peer_instances.get(key)?.1).collect();
-                let values = self.replica.read_registers(channel, &subscribers);
-                values.map(|values| Reply::Registers {
-                    tag,
-                    values: RegisterValues { peer_boots, ..values },
-                    wall: now.wall,
-                })
+                self.create_registers_reply(now, tag, channel, &subscribers)
             }
             (Request::Write { tag, batch }, Some(_)) => return self.handle_write(now, link, tag, &batch, true),
             (Request::Confirm { tag }, Some(_)) => {
@@ -488,6 +480,23 @@ impl RosterNode {
             send_message(&mut self.endpoint, link, &reply);
         }
         Ok(())
+    }
+
+    fn list_peer_boots(&self) -> PeerBoots {
+        self.peers.list_signing_keys().iter().map(|key| self.peer_instances.get(key)?.1).collect()
+    }
+
+    /// Returns `None` unless the node is serving.
+    fn create_registers_reply(
+        &self,
+        now: Now,
+        tag: WriteTag,
+        channel: &StreamId,
+        keys: &[SubscriberId],
+    ) -> Option<Reply> {
+        let values =
+            RegisterValues { peer_boots: self.list_peer_boots(), ..self.replica.read_registers(channel, keys)? };
+        Some(Reply::Registers { tag, values, wall: now.wall })
     }
 
     /// Returns `None` unless the node is serving.
@@ -628,7 +637,11 @@ impl RosterNode {
             match (completion, self.replica.get_serving_boot()) {
                 (Completion::Write((link, tag)), Some(boot)) => {
                     self.write_count += 1;
-                    send_message(&mut self.endpoint, link, &Reply::Acknowledgement { tag, result: Ok(boot) });
+                    let reply = match self.endpoint.has_feature(link, Features::ROSTER_CRASH_VECTORS) {
+                        true => Reply::Stored { tag, boot, peer_boots: self.list_peer_boots() },
+                        false => Reply::Acknowledgement { tag, result: Ok(boot) },
+                    };
+                    send_message(&mut self.endpoint, link, &reply);
                 }
                 _ => {
                     self.presence.start_serving(self.clock_check_time);

@@ -255,9 +255,11 @@ impl RosterWatcher {
             }
             Some(LinkEvent::Reply { slot, reply: Reply::Acknowledgement { tag, result }, .. }) => {
                 self.registration.handle_acknowledgement(now, slot, tag, result);
-                if self.registration.needs_probe() {
-                    self.next_probe = now.instant;
-                }
+                self.schedule_registration_probe(now.instant);
+            }
+            Some(LinkEvent::Reply { slot, reply: Reply::Stored { tag, boot, peer_boots }, .. }) => {
+                self.registration.handle_stored(now, slot, tag, boot, peer_boots);
+                self.schedule_registration_probe(now.instant);
             }
             // The nodes' clocks may be wrong, and the links try again.
             Some(LinkEvent::Refused(TrustError::Expired)) if now.wall < self.credential_expiry => {}
@@ -276,6 +278,12 @@ impl RosterWatcher {
         }
         self.close_if_ended(endpoint);
         true
+    }
+
+    fn schedule_registration_probe(&mut self, now: Instant) {
+        if self.registration.needs_probe() {
+            self.next_probe = now;
+        }
     }
 
     fn close_if_ended(&mut self, endpoint: &mut Endpoint) {

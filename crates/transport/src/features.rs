@@ -24,6 +24,8 @@ impl Features {
     pub const DISTRIBUTOR_RECEIPTS: Self = Self(1 << 5);
     /// A roster node accepts packed requests.
     pub const PACKED_ROSTER_REQUESTS: Self = Self(1 << 8);
+    /// A roster node names its peers' instances when it acknowledges a write.
+    pub const ROSTER_CRASH_VECTORS: Self = Self(1 << 9);
     /// What every endpoint of this release offers.
     pub const SUPPORTED: Self = Self(Self::AES_GCM_SIV.0 | Self::KEYFRAME_REQUESTS.0);
     /// What roster nodes, and a key distributor's links to them, offer.

@@ -10,7 +10,8 @@ use blindrelay_proto::{Delegated, Instant, Signer, StreamId, SubscriberId};
 use super::operation::{BatchOperation, Kind, Stage, Transition};
 use super::write::Round;
 use crate::message::{
-    Batch, BootId, Entry, MAX_BATCH_ENTRY_COUNT, MembershipHash, Refusal, RegisterValues, Request, Update, WriteTag,
+    Batch, BootId, Entry, MAX_BATCH_ENTRY_COUNT, MembershipHash, PeerBoots, Refusal, RegisterValues, Request, Update,
+    WriteTag,
 };
 use crate::register::Register;
 use crate::tables::{FieldKeys, can_write, get_field_key};
@@ -380,6 +381,12 @@ impl Coordinator {
 
     pub fn handle_registers(&mut self, now: Instant, slot: usize, tag: WriteTag, values: RegisterValues) {
         self.update_operation(now, tag.operation, |batch| batch.handle_registers(slot, tag.nonce, values));
+    }
+
+    pub fn record_peer_boots(&mut self, slot: usize, tag: WriteTag, boot: BootId, peer_boots: PeerBoots) {
+        if let Some(operation) = self.operations.get_mut(&tag.operation) {
+            operation.batch.quorum.record_peer_boots(slot, boot, peer_boots);
+        }
     }
 
     pub fn handle_acknowledgement(

@@ -70,8 +70,6 @@ pub struct BatchOperation {
     /// The rounds of the current stage.
     pub quorum: QuorumWrite,
     node_count: usize,
-    /// The slot and [`RegisterValues::peer_boots`] of each reply in the current stage.
-    peer_boots: Vec<(usize, Vec<Option<BootId>>)>,
     is_writing: bool,
     /// Whether the first stage has ended, which fixes the fields below.
     has_read: bool,
@@ -101,7 +99,6 @@ impl BatchOperation {
             subscribers,
             quorum: QuorumWrite::new(node_count),
             node_count,
-            peer_boots: Vec::new(),
             is_writing: kind == Kind::Write,
             has_read: kind == Kind::Write,
             registers,
@@ -153,31 +150,19 @@ impl BatchOperation {
             }
             self.stored_registers = Some(values.registers);
         }
-        if self.kind == Kind::Removal {
-            self.peer_boots.push((slot, values.peer_boots));
-        }
+        self.quorum.record_peer_boots(slot, values.boot, values.peer_boots);
         let transition = self.handle_acknowledgement(slot, nonce, Ok(values.boot));
-        transition
-            .or_else(|| (self.quorum.has_first_round() && !self.needs_second_round()).then(|| self.finish_stage()))
+        transition.or_else(|| (self.quorum.has_first_round() && !self.relies_on_replies()).then(|| self.finish_stage()))
     }
 
-    /// Returns whether a register is taken as stored on the evidence of the replies. A node that lost its disk between
-    /// its own reply and another's would make that wrong.
-    fn needs_second_round(&self) -> bool {
+    /// Returns whether an announcement or a register is taken as held by a majority on the evidence of the replies. A node
+    /// that lost it between its own reply and another's would make that wrong, so `quorum` must exclude that.
+    fn relies_on_replies(&self) -> bool {
         let select_unwritten = |highest: Register, stored| {
             let is_unchanged = self.kind.get_new_register(highest, self.gap_serial).is_none();
             (is_unchanged && highest == stored && highest != Register::default()).then_some(highest)
         };
-        self.kind != Kind::Peek
-            && (!self.select_entries(select_unwritten).is_empty() || self.may_have_lost_announcement())
-    }
-
-    /// Returns whether a node that has replied may have recovered from another before that one had the announcement.
-    fn may_have_lost_announcement(&self) -> bool {
-        self.peer_boots.iter().any(|(slot, boots)| {
-            let mut peers = (0..self.node_count).filter(|peer| peer != slot);
-            peers.any(|peer| self.quorum.get_boot(peer).is_some_and(|boot| boots.get(peer) != Some(&Some(boot))))
-        })
+        self.kind == Kind::Removal || (self.kind != Kind::Peek && !self.select_entries(select_unwritten).is_empty())
     }
 
     pub fn handle_acknowledgement(
@@ -196,7 +181,6 @@ impl BatchOperation {
     /// Ends a stage before the write.
     fn finish_stage(&mut self) -> Transition {
         self.quorum = QuorumWrite::new(self.node_count);
-        self.peer_boots.clear();
         let is_first_stage = !std::mem::replace(&mut self.has_read, true);
         if is_first_stage && self.kind == Kind::Removal {
             let announcements = self.list_announcements();

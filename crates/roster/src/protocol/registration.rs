@@ -13,7 +13,7 @@ use blindrelay_proto::{Delegated, Incarnation, Instant, Now, Signer, StreamId, T
 
 use super::quorum::{SlotSet, get_majority};
 use super::write::QuorumWrite;
-use crate::message::{Batch, BootId, MembershipHash, ProbeReply, Refusal, Request, Update, WriteTag};
+use crate::message::{Batch, BootId, MembershipHash, PeerBoots, ProbeReply, Refusal, Request, Update, WriteTag};
 
 /// A predecessor that died while it registered can leave a higher incarnation on a minority, so a registration that
 /// meets one tries again. The limit keeps two live publishers from outbidding each other forever.
@@ -431,6 +431,14 @@ impl Registration {
             Some(Err(Refusal::StorageFailed | Refusal::Untrusted(TrustError::Expired))) => {}
             Some(Err(refusal)) => self.finish(RegistrationState::Refused(refusal)),
         }
+    }
+
+    /// Like [`handle_acknowledgement`](Self::handle_acknowledgement) for a reply with the node's crash vector.
+    pub fn handle_stored(&mut self, now: Now, slot: usize, tag: WriteTag, boot: BootId, peer_boots: PeerBoots) {
+        if let Some(attempt) = self.attempt.as_mut().filter(|_| tag.operation == self.write_count) {
+            attempt.write.record_peer_boots(slot, boot, peer_boots);
+        }
+        self.handle_acknowledgement(now, slot, tag, Ok(boot));
     }
 
     /// Ends in `state`.

@@ -1,11 +1,12 @@
-//! A client's side of one write: a majority makes it durable, and then shows the same boot IDs again.
+//! A client's side of one write: a majority makes it durable, and shows that none of its nodes has lost it in a recovery.
 //!
-//! Reads and listings use the same two rounds, with their own request in the first.
+//! Either their crash vectors name each other's boot IDs, or they show the same boot IDs in a second round.
+//! Reads and listings use the same rounds, with their own request in the first.
 
 use blindrelay_proto::Delegated;
 
 use super::quorum::{SlotSet, TwoRounds, get_blocking_count, get_majority};
-use crate::message::{Batch, BootId, Refusal, Request, WriteTag};
+use crate::message::{Batch, BootId, PeerBoots, Refusal, Request, WriteTag};
 
 /// The round that a request belongs to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -18,6 +19,8 @@ pub enum Round {
 pub struct QuorumWrite {
     node_count: usize,
     rounds: TwoRounds,
+    /// By slot, the boot ID and the crash vector of the latest first-round reply that had one.
+    crash_vectors: Vec<Option<(BootId, PeerBoots)>>,
     /// The nodes that must be sent the batch.
     unsent: SlotSet,
     /// The nodes whose latest request is a [`Round::Confirm`].
@@ -31,6 +34,7 @@ impl QuorumWrite {
         let mut write = Self {
             node_count,
             rounds: TwoRounds::new(node_count, 0),
+            crash_vectors: vec![None; node_count],
             unsent: empty,
             confirming: empty,
             refusing: empty,
@@ -73,9 +77,22 @@ impl QuorumWrite {
         }
     }
 
-    /// Returns the boot ID of the first-round reply of `slot`.
-    pub fn get_boot(&self, slot: usize) -> Option<BootId> {
-        self.rounds.get_boot(slot)
+    /// Records the crash vector of a first-round reply, before that is passed to `handle_acknowledgement`.
+    pub fn record_peer_boots(&mut self, slot: usize, boot: BootId, peer_boots: PeerBoots) {
+        if !peer_boots.is_empty() {
+            self.crash_vectors[slot] = Some((boot, peer_boots));
+        }
+    }
+
+    /// Returns whether a majority has replied with crash vectors, and all of those name each other's boot IDs. A later
+    /// instance of one of these nodes recovers from another of them, which had not answered it before its own reply.
+    fn do_crash_vectors_agree(&self) -> bool {
+        let replies =
+            || self.crash_vectors.iter().enumerate().filter_map(|(slot, reply)| Some((slot, reply.as_ref()?)));
+        replies().count() >= get_majority(self.node_count)
+            && replies().all(|(slot, (_, peer_boots))| {
+                replies().all(|(peer, (boot, _))| peer == slot || peer_boots.get(peer) == Some(&Some(*boot)))
+            })
     }
 
     /// Returns whether a majority has completed the first round.
@@ -103,6 +120,6 @@ impl QuorumWrite {
         if has_restarted {
             self.unsent.set(slot, true);
         }
-        self.rounds.is_complete(self.get_quorum_test()).then_some(Ok(()))
+        (self.do_crash_vectors_agree() || self.rounds.is_complete(self.get_quorum_test())).then_some(Ok(()))
     }
 }

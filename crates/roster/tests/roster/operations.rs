@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindrelay_net::Impairment;
+use blindrelay_net::{Impairment, LinkProfile};
 use blindrelay_proto::{Serial, SubscriberId};
 use blindrelay_roster::SubscriberState::{Absent, Active, Removed};
 use blindrelay_roster::tables::get_field_key;
@@ -54,6 +54,21 @@ fn serials_keep_their_order_across_split_and_merged_batches() {
         let expected = indices.map(|index| Some(Serial(1 + u32::from((8_000..17_000).contains(&index)))));
         assert!(issuances.iter().map(|issuance| issuance.serial).eq(expected));
     }
+}
+
+#[test]
+fn removal_takes_two_round_trips_and_a_read_one() {
+    const RTT_MS: u128 = 100;
+    let mut cluster = Cluster::new(5, LinkProfile { rtt_ms: RTT_MS as f64, ..LinkProfile::default() }.into(), 1);
+    cluster.start_all_nodes();
+    cluster.run_for(1000);
+    let start = cluster.now.instant;
+    cluster.remove_subscribers(0..1);
+    assert_eq!((cluster.now.instant - start).as_millis() / RTT_MS, 2);
+    cluster.run_for(1000);
+    let start = cluster.now.instant;
+    assert_eq!(cluster.read_states(0..1), [Removed]);
+    assert_eq!((cluster.now.instant - start).as_millis() / RTT_MS, 1);
 }
 
 #[test]

@@ -212,6 +212,28 @@ fn announcement_that_a_node_has_lost_does_not_let_a_removal_void_a_later_ticket(
     }
 }
 
+/// Node 0 acknowledges the write, loses it and recovers, all before node 1 gets the same request.
+#[test]
+fn write_that_a_node_has_lost_is_not_confirmed() {
+    for is_wiped in [false, true] {
+        let mut cluster = Cluster::start(3);
+        connect_client(&mut cluster, Role::Administrator, &[1, 2]);
+        set_sync_blocked(&mut cluster, true);
+        let entries = vec![(create_subscribers(0..1)[0], Register::removed(Serial(1)))];
+        let request = cluster.admin.node_mut().start_write(cluster.now, CHANNEL, entries);
+        cluster.wait_until(|cluster| cluster.get_node(0).get_stats().write_count == 1);
+        cluster.run_for(3);
+        block_client(&mut cluster, &[0]);
+        if is_wiped {
+            cluster.wipe_node(0);
+            set_sync_blocked(&mut cluster, false);
+            cluster.wait_until_serving();
+        }
+        cluster.admin.clear_peer(get_address(1), Direction::Outbound);
+        assert_eq!(matches!(cluster.wait_for_result(request), AdminEvent::Failed { .. }), is_wiped);
+    }
+}
+
 /// All nodes lose power as soon as a publisher has the removal.
 #[test]
 fn removal_that_only_a_publisher_has_does_not_void_a_later_ticket() {

@@ -139,9 +139,24 @@ impl Endpoint {
     /// Like [`connect`](Self::connect), with a short `request` in the first message, where it has no forward secrecy.
     /// If the response has an answer, an [`Event::Datagram`] with it directly follows [`Event::Connected`].
     pub fn connect_with_request(&mut self, now: Instant, contact: Contact, steering: u8, request: &[u8]) -> LinkId {
+        self.start_initiator(now, contact, steering, self.config.features, request)
+    }
+
+    /// Like [`connect`](Self::connect), and offers `features` beside those of the endpoint.
+    pub fn connect_with_features(&mut self, now: Instant, contact: Contact, features: Features) -> LinkId {
+        self.start_initiator(now, contact, 0, self.config.features.union(features), &[])
+    }
+
+    fn start_initiator(
+        &mut self,
+        now: Instant,
+        contact: Contact,
+        steering: u8,
+        features: Features,
+        request: &[u8],
+    ) -> LinkId {
         let local_id = self.get_vacant_connection_id();
-        let mut initiator =
-            Initiator::new(now, contact, steering, local_id, self.config.features, request, &mut self.entropy);
+        let mut initiator = Initiator::new(now, contact, steering, local_id, features, request, &mut self.entropy);
         // Only viewers and relays send a request, and only relays accept links.
         initiator.is_viewer = !request.is_empty() && self.responder.is_none();
         if initiator.is_viewer {

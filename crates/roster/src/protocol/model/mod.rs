@@ -26,6 +26,8 @@ enum Defect {
     OneRoundRecovery,
     /// The network answers a write's second round with the boot ID of its first.
     OneRoundWrite,
+    /// A node's crash vector keeps naming a peer's instance after it has answered a later one.
+    StaleCrashVector,
     /// The publisher extends a generation after a revocation.
     NoFreeze,
     /// The publisher admits the subscriber without waiting for its lookup.
@@ -55,6 +57,8 @@ struct RosterModel {
     has_slow_replies: bool,
     /// Whether an fsync takes time, and a crash can keep the disk. Otherwise every crash wipes it.
     has_slow_disks: bool,
+    /// Whether first-round replies have crash vectors. Those of the release 0.4.0 have none.
+    has_crash_vectors: bool,
     /// Starts with the removal confirmed on the lowest majority, whose nodes are then wiped in slot order.
     is_confirmed: bool,
     /// Whether a majority of the disks can be wiped at the same time.
@@ -154,6 +158,12 @@ impl RosterModel {
         checker.assert_properties();
     }
 
+    fn check_both_write_rules(self) {
+        for has_crash_vectors in [false, true] {
+            Self { has_crash_vectors, ..self }.check_all_states();
+        }
+    }
+
     fn expect_violation(self, defect: Defect, property: &'static str) {
         let model = Self { defect: Some(defect), ..self };
         let condition = HasDiscoveries::AnyOf([property].into());
@@ -169,6 +179,7 @@ const THREE_NODES: RosterModel = RosterModel {
     max_probe_count: 0,
     has_slow_replies: false,
     has_slow_disks: false,
+    has_crash_vectors: false,
     is_confirmed: false,
     has_majority_wipes: false,
     history_page_count: None,
@@ -196,17 +207,24 @@ const MAJORITY_WIPES: RosterModel = RosterModel { max_crash_count: 2, has_majori
 
 #[test]
 fn write_to_three_nodes_survives_two_crashes_with_unsynced_writes() {
-    RosterModel { max_crash_count: 2, has_slow_disks: true, ..THREE_NODES }.check_all_states();
+    RosterModel { max_crash_count: 2, has_slow_disks: true, ..THREE_NODES }.check_both_write_rules();
 }
 
 #[test]
 fn write_to_three_nodes_survives_a_crash_with_delayed_replies() {
-    RosterModel { has_slow_replies: true, has_slow_disks: true, ..THREE_NODES }.check_all_states();
+    RosterModel { has_slow_replies: true, has_slow_disks: true, ..THREE_NODES }.check_both_write_rules();
 }
 
 #[test]
 fn write_to_five_nodes_survives_two_concurrent_wipes() {
-    RosterModel { node_count: 5, max_crash_count: 2, ..THREE_NODES }.check_all_states();
+    RosterModel { node_count: 5, max_crash_count: 2, ..THREE_NODES }.check_both_write_rules();
+}
+
+#[test]
+fn stale_crash_vector_loses_a_removal() {
+    for model in [THREE_NODES, READ] {
+        RosterModel { has_crash_vectors: true, ..model }.expect_violation(Defect::StaleCrashVector, DURABLE);
+    }
 }
 
 #[test]
@@ -220,10 +238,12 @@ fn random_histories_of_five_unrestricted_nodes_keep_both_properties() {
         has_slow_disks: true,
         ..THREE_NODES
     };
-    let checker = model.checker().target_state_count(200_000).spawn_simulation(1, UniformChooser).join();
-    checker.assert_no_discovery(DURABLE);
-    checker.assert_no_discovery(LOCKED_OUT);
-    checker.assert_any_discovery(RECOVERED);
+    for model in [model, RosterModel { has_crash_vectors: true, ..model }] {
+        let checker = model.checker().target_state_count(200_000).spawn_simulation(1, UniformChooser).join();
+        checker.assert_no_discovery(DURABLE);
+        checker.assert_no_discovery(LOCKED_OUT);
+        checker.assert_any_discovery(RECOVERED);
+    }
 }
 
 #[test]
@@ -233,7 +253,7 @@ fn removal_on_five_nodes_survives_three_overlapping_wipes() {
 
 #[test]
 fn generation_expires_in_time_despite_a_wipe() {
-    PROBED.check_all_states();
+    PROBED.check_both_write_rules();
 }
 
 #[test]
@@ -289,7 +309,7 @@ fn new_feed_without_the_earlier_lookups_hides_the_removal() {
 
 #[test]
 fn roster_with_a_majority_of_wiped_disks_never_hides_a_removal() {
-    MAJORITY_WIPES.check_all_states();
+    MAJORITY_WIPES.check_both_write_rules();
 }
 
 #[test]
@@ -299,7 +319,7 @@ fn undetected_loss_of_a_majority_hides_a_removal() {
 
 #[test]
 fn removal_that_a_read_reports_survives_a_crash_or_wipe() {
-    READ.check_all_states();
+    READ.check_both_write_rules();
 }
 
 #[test]

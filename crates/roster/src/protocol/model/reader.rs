@@ -1,7 +1,7 @@
 //! An administrator who reads the subscriber at any time, and takes a reported removal as confirmed.
 
 use super::{CHANNEL, Defect, RosterModel, SUBSCRIBER};
-use crate::message::{BootId, Update};
+use crate::message::{BootId, PeerBoots, Update};
 use crate::protocol::operation::{BatchOperation, Kind, Stage, Transition};
 use crate::protocol::replica::Replica;
 use crate::protocol::write::Round;
@@ -29,16 +29,23 @@ impl Reader {
         reader
     }
 
-    pub fn deliver_request(&mut self, model: &RosterModel, slot: usize, replica: &mut Replica<u64>) {
+    pub fn deliver_request(
+        &mut self,
+        model: &RosterModel,
+        slot: usize,
+        replica: &mut Replica<u64>,
+        peer_boots: PeerBoots,
+    ) {
         let (round, nonce) = self.requests[slot].take().expect("a request is in flight");
         let mut values = replica.read_registers(&CHANNEL, &[SUBSCRIBER]).expect("the node is serving");
         match &self.stage {
-            _ if round == Round::Confirm => self.handle_acknowledgement(model, slot, nonce, values.boot),
+            _ if round == Round::Confirm => self.handle_acknowledgement(model, slot, nonce, values.boot, Vec::new()),
             Stage::Write(entries) => {
                 let update = Update::Subscribers(entries.clone());
                 assert_eq!(replica.start_write(READER_TOKEN_OFFSET + nonce, CHANNEL, &update), Some(Ok(())));
             }
             _ => {
+                values.peer_boots = peer_boots;
                 values.is_stored |= model.defect == Some(Defect::UnstoredRead);
                 let transition = self.operation.handle_registers(slot, nonce, values);
                 let is_finished = model.defect == Some(Defect::OneRoundRead) && self.operation.quorum.has_first_round();
@@ -47,7 +54,15 @@ impl Reader {
         }
     }
 
-    pub fn handle_acknowledgement(&mut self, model: &RosterModel, slot: usize, nonce: u64, boot: BootId) {
+    pub fn handle_acknowledgement(
+        &mut self,
+        model: &RosterModel,
+        slot: usize,
+        nonce: u64,
+        boot: BootId,
+        peer_boots: PeerBoots,
+    ) {
+        self.operation.quorum.record_peer_boots(slot, boot, peer_boots);
         let transition = self.operation.handle_acknowledgement(slot, nonce, Ok(boot));
         self.apply_transition(model, transition);
     }

@@ -8,7 +8,7 @@ use blindrelay_proto::{Instant, Serial, SubscriberId};
 use super::reader::{READER_TOKEN_OFFSET, Reader};
 use super::{CHANNEL, Defect, RosterModel, SUBSCRIBER};
 use crate::message::{
-    Assignment, BootId, Coverage, FeedRequest, MembershipHash, Provenance, SyncReply, SyncRequest, Update,
+    Assignment, BootId, Coverage, FeedRequest, MembershipHash, PeerBoots, Provenance, SyncReply, SyncRequest, Update,
 };
 use crate::protocol::replica::{Completion, HistoryLimits, Limits, Replica};
 use crate::protocol::view::{ViewEvent, ViewTracker};
@@ -117,7 +117,9 @@ impl Publisher {
 pub struct State {
     pub machines: Vec<Arc<Machine>>,
     write: Option<QuorumWrite>,
-    pub write_exchanges: Vec<Exchange<(Round, u64), (u64, BootId)>>,
+    pub write_exchanges: Vec<Exchange<(Round, u64), (u64, BootId, PeerBoots)>>,
+    /// The crash vector of each node. They are empty without `has_crash_vectors`, and after the confirmation.
+    peer_boots: Vec<PeerBoots>,
     /// The boot ID of each node's first acknowledgement. Only [`Defect::OneRoundWrite`] uses it.
     first_boots: Vec<Option<BootId>>,
     pub confirmation_time: Option<Instant>,
@@ -163,6 +165,7 @@ impl State {
             machines: (0..node_count).map(create_machine).collect(),
             write: Some(QuorumWrite::new(node_count)),
             write_exchanges: vec![Exchange::Idle; node_count],
+            peer_boots: vec![Vec::new(); node_count],
             first_boots: vec![None; node_count],
             confirmation_time: None,
             crash_count: 0,
@@ -184,8 +187,15 @@ impl State {
             let sync = state.list_syncs().first().map(|(slot, peer)| Action::DeliverSync(*slot, *peer));
             state.apply_action(model, sync.or(unsynced_slot.map(Action::Fsync)).expect("the recovery makes progress"));
         }
+        if model.has_crash_vectors {
+            state.peer_boots = vec![state.list_boots(); node_count];
+        }
         state.send_write_requests();
         state
+    }
+
+    fn list_boots(&self) -> PeerBoots {
+        self.machines.iter().map(|machine| Some(machine.replica.get_log_end().boot)).collect()
     }
 
     pub fn list_syncs(&self) -> Vec<(usize, usize)> {
@@ -209,7 +219,8 @@ impl State {
             Action::DeliverWrite(slot) => self.deliver_write(model, slot),
             Action::DeliverRead(slot) => {
                 let reader = self.reader.as_mut().expect("a read is in flight");
-                reader.deliver_request(model, slot, &mut Arc::make_mut(&mut self.machines[slot]).replica);
+                let replica = &mut Arc::make_mut(&mut self.machines[slot]).replica;
+                reader.deliver_request(model, slot, replica, self.peer_boots[slot].clone());
                 self.drain_outputs(model, slot);
             }
             Action::SavePublisher => self.publisher_snapshot = Some(self.publisher.clone()),
@@ -232,6 +243,10 @@ impl State {
                 let disk = if is_wiped { Records::from_provenance(provenance) } else { old.disk.clone() };
                 let machine = Machine::new(model, slot, old.instance + 1, disk, is_wiped || old.is_stale);
                 self.machines[slot] = Arc::new(machine);
+                // A periodic sync may tell the new instance at any time which peers are running.
+                if !self.peer_boots[slot].is_empty() {
+                    self.peer_boots[slot] = self.list_boots();
+                }
                 self.crash_count += 1;
                 self.drain_outputs(model, slot);
                 self.reconnect_recovering_nodes(model, slot);
@@ -281,10 +296,11 @@ impl State {
                 Completion::Write(token @ READER_TOKEN_OFFSET..) => {
                     let boot = self.machines[slot].replica.get_serving_boot().expect("the node is serving");
                     self.reader.iter_mut().for_each(|reader| {
-                        reader.handle_acknowledgement(model, slot, token - READER_TOKEN_OFFSET, boot)
+                        let peer_boots = self.peer_boots[slot].clone();
+                        reader.handle_acknowledgement(model, slot, token - READER_TOKEN_OFFSET, boot, peer_boots)
                     });
                 }
-                Completion::Write(nonce) => self.acknowledge_write(model, slot, nonce),
+                Completion::Write(nonce) => self.acknowledge_write(model, slot, nonce, self.peer_boots[slot].clone()),
                 Completion::Recovery => self.finish_recovery(model, slot),
             }
         }
@@ -297,6 +313,7 @@ impl State {
         self.confirmation_time = Some(self.get_probe_time() + Duration::from_millis(50));
         (self.write, self.reader) = (None, None);
         self.write_exchanges.fill(Exchange::Idle);
+        self.peer_boots.fill(Vec::new());
     }
 
     fn finish_recovery(&mut self, model: &RosterModel, slot: usize) {
@@ -329,6 +346,11 @@ impl State {
         let reply = match std::mem::replace(&mut self.get_machine_mut(slot).syncs[peer], Exchange::Idle) {
             Exchange::Request(request) => {
                 let mut reply = self.machines[peer].replica.answer_sync(&request);
+                if let Some(boot) = self.peer_boots[peer].get_mut(slot)
+                    && model.defect != Some(Defect::StaleCrashVector)
+                {
+                    *boot = request.checkpoints.last().map(|cursor| cursor.boot);
+                }
                 // No disk of the model has positions, and those of a canonical node are for another membership.
                 reply.positions.clear();
                 let machine = self.get_machine_mut(slot);
@@ -362,9 +384,10 @@ impl State {
                 assert_eq!(self.get_machine_mut(slot).replica.start_write(nonce, CHANNEL, &update), Some(Ok(())));
                 self.drain_outputs(model, slot);
             }
-            Exchange::Request((Round::Confirm, nonce)) => self.acknowledge_write(model, slot, nonce),
-            Exchange::Reply((nonce, boot)) => {
+            Exchange::Request((Round::Confirm, nonce)) => self.acknowledge_write(model, slot, nonce, Vec::new()),
+            Exchange::Reply((nonce, boot, peer_boots)) => {
                 let Some(write) = &mut self.write else { return };
+                write.record_peer_boots(slot, boot, peer_boots);
                 if write.handle_acknowledgement(slot, nonce, Ok(boot)) == Some(Ok(())) {
                     self.confirm_removal();
                 }
@@ -374,12 +397,12 @@ impl State {
         }
     }
 
-    fn acknowledge_write(&mut self, model: &RosterModel, slot: usize, nonce: u64) {
+    fn acknowledge_write(&mut self, model: &RosterModel, slot: usize, nonce: u64, peer_boots: PeerBoots) {
         let mut boot = self.machines[slot].replica.get_serving_boot().expect("only a serving node acknowledges");
         if model.defect == Some(Defect::OneRoundWrite) {
             boot = *self.first_boots[slot].get_or_insert(boot);
         }
-        self.write_exchanges[slot] = Exchange::Reply((nonce, boot));
+        self.write_exchanges[slot] = Exchange::Reply((nonce, boot, peer_boots));
         if !model.has_slow_replies {
             self.deliver_write(model, slot);
         }
