@@ -320,22 +320,32 @@ impl Coordinator {
     /// Makes one operation of the waiting requests from `first_id` that have its class.
     fn start_operation(&mut self, now: Instant, first_id: RequestId) {
         let class = self.requests[&first_id].class;
-        let (mut parts, mut subscribers, mut started_ids) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut parts, mut entry_count, mut started_ids) = (Vec::new(), 0, Vec::new());
         for &id in self.waiting.range(first_id..).take(MAX_BATCH_ENTRY_COUNT) {
             let Some(request) = self.requests.get_mut(&id).filter(|request| request.class == class) else { continue };
             let start = request.started_count;
-            request.started_count = request.subscribers.len().min(start + MAX_BATCH_ENTRY_COUNT - subscribers.len());
-            let part = request.subscribers[start..request.started_count].iter();
-            subscribers.extend(part.map(|(subscriber, index)| (*subscriber, request.min_registers[*index])));
+            request.started_count = request.subscribers.len().min(start + MAX_BATCH_ENTRY_COUNT - entry_count);
+            entry_count += request.started_count - start;
             parts.push((id, start..request.started_count));
             if request.started_count == request.subscribers.len() {
                 started_ids.push(id);
             }
-            if subscribers.len() == MAX_BATCH_ENTRY_COUNT {
+            if entry_count == MAX_BATCH_ENTRY_COUNT {
                 break;
             }
         }
         started_ids.iter().for_each(|id| _ = self.waiting.remove(id));
+        self.start_parts(now, class, parts);
+    }
+
+    /// Makes one operation of `parts`, whose requests are pending.
+    fn start_parts(&mut self, now: Instant, class: RequestClass, parts: Vec<(RequestId, Range<usize>)>) {
+        let mut subscribers = Vec::new();
+        for (id, range) in &parts {
+            let request = &self.requests[id];
+            let part = request.subscribers[range.clone()].iter();
+            subscribers.extend(part.map(|(subscriber, index)| (*subscriber, request.min_registers[*index])));
+        }
         let field_keys = class.field.map(|field| {
             let replace_member = |(key, _): &mut Entry| std::mem::replace(key, get_field_key(&key.0, field));
             FieldKeys { field, members: subscribers.iter_mut().map(replace_member).collect() }
@@ -432,6 +442,13 @@ impl Coordinator {
             }
             Some(Transition::Start(stage)) => self.start_stage(operation, stage),
             Some(Transition::Finish) => self.finish_operation(now, operation),
+            // A full roster may have room for some of the requests, and always for a recorded subscriber's removal.
+            Some(Transition::Fail(Refusal::Full)) if operation.parts.len() > 1 => {
+                operation.parts.retain(|(id, _)| self.requests.contains_key(id));
+                for parts in operation.parts.chunks(operation.parts.len().div_ceil(2).max(1)) {
+                    self.start_parts(now, operation.class, parts.to_vec());
+                }
+            }
             Some(Transition::Fail(refusal)) => {
                 let ids = operation.parts.iter().map(|(id, _)| *id).collect();
                 self.fail_requests(ids, |_| RequestError::Refused(refusal));

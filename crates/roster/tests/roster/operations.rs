@@ -224,6 +224,17 @@ fn full_roster_refuses_issues_first_and_never_the_removal_of_a_recorded_subscrib
 }
 
 #[test]
+fn full_roster_refuses_only_the_new_subscriber_of_merged_removals() {
+    let mut cluster = Cluster::new(3, Impairment::Clean, 1);
+    cluster.max_entry_count = 10;
+    cluster.start_all_nodes();
+    cluster.remove_subscribers(0..10);
+    let requests = [8, 9, 10, 7].map(|index| cluster.start_removal(index..index + 1));
+    let are_removed = requests.map(|request| matches!(cluster.wait_for_result(request), AdminEvent::Removed { .. }));
+    assert_eq!(are_removed, [true, true, false, true]);
+}
+
+#[test]
 fn status_tells_serving_recovering_and_unreachable_nodes_apart() {
     let mut cluster = Cluster::start(3);
     cluster.remove_subscribers(0..4);
