@@ -163,6 +163,8 @@ pub enum Message {
     /// A standby relay tells a publisher that its parent has left a ping unanswered. The fields are those of the `Subscribe`
     /// that it would send as the ingest relay.
     ParentSilent { incarnation: Incarnation, start: Start, next_generation: u64 },
+    /// During an outage of the publisher, a viewer subscribes to the next incarnation before it has that one's header.
+    SubscribeNext(RenditionRequest),
 }
 
 /// What a viewer and its relay exchange about a key stream. Its `Announce`, `Reply` and `KeySlice` need no such envelope.

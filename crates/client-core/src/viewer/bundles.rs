@@ -2,7 +2,7 @@
 
 use blindrelay_e2ee::BundleError;
 use blindrelay_proto::bundle::FrameHeader;
-use blindrelay_proto::timeouts::{MAX_ROUND_TRIP, MAX_SEND_INTERVAL};
+use blindrelay_proto::timeouts::{MAX_RESUME_DURATION, MAX_ROUND_TRIP, MAX_SEND_INTERVAL};
 use blindrelay_proto::{Bundle, Incarnation, Instant, Now};
 use blindrelay_session::message::{Message, Start};
 use blindrelay_session::{FailoverReason, MessageEndpoint};
@@ -11,6 +11,9 @@ use bytes::Bytes;
 
 use super::ViewerNode;
 use super::reorder_buffer::MAX_HELD_BUNDLE_COUNT;
+
+/// The most bytes of bundles that wait for their incarnation's header.
+const MAX_EARLY_LENGTH: usize = 4 << 20;
 
 fn is_final_bundle(bytes: &[u8]) -> bool {
     Bundle::decode(bytes).is_ok_and(|bundle| bundle.is_final())
@@ -99,6 +102,24 @@ impl ViewerNode {
             .filter(|current| self.has_seen_broadcast() && self.ended_incarnation != Some(*current))
     }
 
+    /// Holds the bundle `bytes` of an unknown incarnation. After `SubscribeNext`, it may have overtaken a lost header.
+    fn hold_early_bundle(&mut self, now: Instant, link: LinkId, bytes: Bytes) {
+        self.early_bundles.retain(|(arrival, ..)| now < *arrival + MAX_RESUME_DURATION);
+        let length = self.early_bundles.iter().map(|(.., held)| held.len()).sum::<usize>() + bytes.len();
+        if self.early_bundles.len() < MAX_HELD_BUNDLE_COUNT && length <= MAX_EARLY_LENGTH {
+            self.early_bundles.push((now, link, bytes));
+        }
+    }
+
+    /// Processes the bundles that have waited for the header of a new incarnation.
+    pub(super) fn use_early_bundles(&mut self, now: Now) {
+        for (_, link, bytes) in std::mem::take(&mut self.early_bundles) {
+            if self.connection.selector.active_links().any(|other| other == link) {
+                self.handle_bundle(now, link, bytes);
+            }
+        }
+    }
+
     pub(super) fn handle_bundle(&mut self, now: Now, link: LinkId, bytes: Bytes) {
         // A broadcast that ended before the viewer saw any of it is not the one that it waits for.
         if !self.has_seen_broadcast() && is_final_bundle(&bytes) {
@@ -131,6 +152,7 @@ impl ViewerNode {
                 return self.connection.reject(now.instant, link, FailoverReason::InvalidData);
             }
             Err(BundleError::Stale) => return self.relay_monitor.record_stale_bundle(link),
+            Err(BundleError::UnknownIncarnation) => return self.hold_early_bundle(now.instant, link, bytes),
             _ => return,
         }
         let Ok(bundle) = Bundle::decode(&bytes) else { return };

@@ -84,6 +84,8 @@ pub struct ViewerNode {
     /// Whether the viewer used the embedded distributor when it last sent its signals.
     uses_embedded: bool,
     reorder_buffer: ReorderBuffer,
+    /// The recent bundles of an unknown incarnation, each with its arrival and link.
+    early_bundles: Vec<(Instant, LinkId, Bytes)>,
     renditions: RenditionTracker,
     /// When the last `Skip` has taken effect.
     next_skip: Instant,
@@ -131,6 +133,7 @@ impl ViewerNode {
             newest_bundle: Bytes::new(),
             uses_embedded: false,
             reorder_buffer: ReorderBuffer::default(),
+            early_bundles: Vec::new(),
             renditions: RenditionTracker::default(),
             next_skip: Instant::ZERO,
             is_resuming: false,
@@ -352,6 +355,7 @@ impl ViewerNode {
                     && !(outage.has_ended && self.get_unfinished_incarnation().is_some())
                 {
                     self.connection.selector.excuse_stall(time + OUTAGE_NOTICE_INTERVAL);
+                    self.connection.endpoint.send(link, &Message::SubscribeNext(self.renditions.request()));
                 }
             }
             Message::SourceLost | Message::CrowdSourceLost => {
@@ -391,6 +395,8 @@ impl ViewerNode {
                 // Any stall was the publisher's.
                 self.connection.selector.restart_stall_timeout(now.instant, link);
                 self.relay_monitor.reset(now.instant, &mut self.connection);
+                self.send_subscription(link);
+                return self.use_early_bundles(now);
             }
             Ok(Announcement::Current) => {}
             Ok(Announcement::Obsolete | Announcement::KeyStream) => return,

@@ -6,7 +6,7 @@ use blindrelay_e2ee::StreamOrigin;
 use blindrelay_proto::Track;
 use blindrelay_proto::{Entropy, Identity, Role, Signer, VerifyingKey};
 use blindrelay_session::Fanout;
-use blindrelay_session::message::Message;
+use blindrelay_session::message::{Message, Start};
 
 use crate::network::{CHANNEL, EXPIRY, Network, STEP_MS};
 
@@ -34,6 +34,21 @@ fn viewer_follows_a_lower_incarnation_once_the_frames_of_a_revoked_one_are_stale
     assert_eq!(network.frame_counters.len(), 0);
     network.run_for(2);
     assert!(network.frame_counters.len() >= 25, "{:?}", network.frame_counters);
+}
+
+#[test]
+fn bundles_that_overtake_their_header_lose_no_frame() {
+    let mut network = Network::start();
+    network.has_roster = true;
+    network.run_for(1);
+    network.replace_sender(2, 2);
+    let (now, relay) = (network.now, network.get_first_relay());
+    relay.fanout = Fanout::new(CHANNEL);
+    relay.fanout.subscribe(now.instant, relay.viewer_link.unwrap(), Start::Keyframe);
+    network.has_frames = true;
+    network.run_for_ms(200);
+    network.send_to_viewer(&Message::Announce(network.header.clone()));
+    assert_eq!((network.frame_counters.first(), network.gap_sizes.len()), (Some(&0), 0));
 }
 
 #[test]

@@ -1,15 +1,21 @@
 //! A broadcast's viewers at one worker, and the slices of key updates that each still lacks.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
+use blindrelay_proto::Instant;
 use blindrelay_proto::key_update::KeyCursor;
+use blindrelay_proto::timeouts::OUTAGE_NOTICE_INTERVAL;
 use blindrelay_session::message::Message;
 use blindrelay_session::viewer_sample::ViewerId;
-use blindrelay_session::{LinkRole, MessageEndpoint};
+use blindrelay_session::{LinkRole, MessageEndpoint, RenditionRequest};
 use blindrelay_transport::{Endpoint, Flow, LinkId};
 use rustc_hash::FxHashMap;
 
 use super::content::Content;
+
+/// A viewer repeats its `SubscribeNext` after each notice of the outage.
+const NEXT_SUBSCRIPTION_LIFETIME: Duration = OUTAGE_NOTICE_INTERVAL.saturating_mul(3);
 
 type LeafIndex = BTreeSet<(u32, LinkId)>;
 
@@ -21,6 +27,8 @@ pub struct Audience {
     leaves: LeafIndex,
     /// What each hello stated. It is apart from `viewers`, which every batch reads.
     viewer_ids: FxHashMap<LinkId, Option<ViewerId>>,
+    /// Each viewer's newest `SubscribeNext`, with its expiry.
+    next_subscriptions: BTreeMap<LinkId, (Instant, RenditionRequest)>,
 }
 
 impl Audience {
@@ -53,7 +61,22 @@ impl Audience {
         !self.contains(link) && self.viewers.insert(link, None).is_none()
     }
 
+    pub fn insert_next_subscription(&mut self, now: Instant, link: LinkId, renditions: RenditionRequest) {
+        self.next_subscriptions.insert(link, (now + NEXT_SUBSCRIPTION_LIFETIME, renditions));
+    }
+
+    pub fn remove_next_subscription(&mut self, link: LinkId) {
+        self.next_subscriptions.remove(&link);
+    }
+
+    /// Removes all subscriptions to the next incarnation, and iterates over those that have not expired.
+    pub fn take_next_subscriptions(&mut self, now: Instant) -> impl Iterator<Item = (LinkId, RenditionRequest)> {
+        (std::mem::take(&mut self.next_subscriptions).into_iter())
+            .filter_map(move |(link, (expiry, renditions))| (now < expiry).then_some((link, renditions)))
+    }
+
     pub fn remove_viewer(&mut self, link: LinkId) {
+        self.remove_next_subscription(link);
         self.viewer_ids.remove(&link);
         self.remove_cursor(link);
         self.viewers.remove(&link);

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use blindrelay_proto::Instant;
 use blindrelay_proto::clock_proof::{ClockNonce, ClockProof, NonceTree};
+use blindrelay_proto::timeouts::RELAY_STALL_TIMEOUT;
 use blindrelay_session::message::Message;
 use blindrelay_transport::{Flow, LinkId};
 
@@ -20,10 +21,6 @@ const PUBLISHER_INTERVAL: Duration = Duration::from_millis(500);
 /// The same two for a publisher with external distributors, whose viewers play only after a proof.
 const JOIN_RELAY_INTERVAL: Duration = Duration::from_millis(20);
 const JOIN_PUBLISHER_INTERVAL: Duration = Duration::from_millis(40);
-/// Those are divided by this during the first `RESTART_DURATION` of an incarnation, whose whole audience waits for a proof.
-/// That takes 20 of the 100 requests that a publisher answers in a burst.
-const RESTART_INTERVAL_DIVISOR: u32 = 8;
-const RESTART_DURATION: Duration = Duration::from_millis(100);
 /// The most nonces of another relay in one batch. A viewer has one. Newer nonces replace the oldest.
 const MAX_RELAY_NONCE_COUNT: usize = 8;
 /// A batch waits this long for its proof. With the intervals, that bounds the number of batches.
@@ -54,8 +51,8 @@ pub struct ClockBatches {
     /// Oldest first.
     sent_batches: VecDeque<SentBatch>,
     next_send_time: Instant,
-    /// The end of `RESTART_DURATION`.
-    restart_end: Instant,
+    /// Whether the newest batch is from a stall of the current incarnation. It is repeated once, when the stall ends.
+    is_cumulative: bool,
 }
 
 impl ClockBatches {
@@ -84,16 +81,27 @@ impl Broadcast {
         nonces.push_back(nonce);
     }
 
-    /// Queues each viewer's newest unanswered nonce for a new incarnation. Other relays do the same for their viewers.
-    pub(super) fn requeue_clock_requests(&mut self, now: Instant) {
-        let batches = &mut self.clock_batches;
-        (batches.next_send_time, batches.restart_end) = (now, now + RESTART_DURATION);
-        for SentBatch { tree, links, .. } in batches.sent_batches.drain(..).rev() {
-            for (leaf_index, link) in links.into_iter().enumerate() {
-                if let Some(link) = link.filter(|link| self.audience.contains(*link)) {
-                    batches.queued_nonces.entry(link).or_insert_with(|| [tree.get_leaf(leaf_index)].into());
-                }
+    /// Queues the nonces of the newest batch again, unless their links have closed or have sent newer ones.
+    ///
+    /// During a stall each batch so has the newest nonce of every link, and the ingest relay's covers the whole audience.
+    /// A new publisher answers that within one round trip.
+    fn requeue_clock_requests(&mut self) {
+        let ClockBatches { queued_nonces, sent_batches, .. } = &mut self.clock_batches;
+        let Some(SentBatch { tree, links, .. }) = sent_batches.back() else { return };
+        for (leaf_index, link) in links.iter().enumerate().rev() {
+            if let Some(link) = link.filter(|link| self.audience.contains(*link) || self.neighbors.contains_key(link)) {
+                queued_nonces.entry(link).or_insert_with(|| [tree.get_leaf(leaf_index)].into());
             }
+        }
+    }
+
+    /// Makes the requests from the outage due if the neighbor at `link`, which has announced a new incarnation, is its
+    /// publisher. Any other neighbor has passed them on.
+    pub(super) fn restart_clock_requests(&mut self, now: Instant, link: LinkId) {
+        self.clock_batches.is_cumulative = false;
+        if self.neighbors.get(&link).is_some_and(|neighbor| neighbor.role == PeerRole::Publisher) {
+            self.requeue_clock_requests();
+            self.clock_batches.next_send_time = now;
         }
     }
 
@@ -120,9 +128,21 @@ impl Broadcast {
     pub(super) fn forward_clock_requests(&mut self, context: &mut Context<'_>) -> Option<Instant> {
         let now = context.now.instant;
         while self.clock_batches.sent_batches.pop_front_if(|batch| now >= batch.sent_at + BATCH_LIFETIME).is_some() {}
+        let is_stalled = now >= self.last_progress + RELAY_STALL_TIMEOUT;
+        if self.clock_batches.is_cumulative && !is_stalled {
+            self.clock_batches.is_cumulative = false;
+            self.requeue_clock_requests();
+        }
         let send_time = self.clock_batches.get_send_time();
         if send_time.is_none_or(|time| now < time) {
             return send_time;
+        }
+        let has_distributors =
+            self.content.as_ref().is_some_and(|content| content.header.get_unverified().get_distribution().is_some());
+        let is_cumulative = has_distributors && is_stalled;
+        self.clock_batches.is_cumulative = is_cumulative;
+        if is_cumulative {
+            self.requeue_clock_requests();
         }
         let next_hop = self.find_next_hop(now, context);
         let (mut links, mut nonces): (Vec<_>, Vec<_>) = (std::mem::take(&mut self.clock_batches.queued_nonces)
@@ -141,16 +161,16 @@ impl Broadcast {
         let Some(tree) = NonceTree::new(nonces) else { return self.clock_batches.get_send_time() };
         send_signal(context, Flow::Control, next_hop, &Message::ClockRequest(tree.root()));
         let role = next_hop.and_then(|link| self.neighbors.get(&link)).map(|neighbor| neighbor.role);
-        let distribution = self.content.as_ref().and_then(|content| content.header.get_unverified().get_distribution());
-        let interval = match (distribution, role) {
-            (None, Some(PeerRole::Publisher)) => PUBLISHER_INTERVAL,
-            (None, _) => RELAY_INTERVAL,
-            (Some(_), Some(PeerRole::Publisher)) => JOIN_PUBLISHER_INTERVAL,
-            (Some(_), _) => JOIN_RELAY_INTERVAL,
+        let interval = match (has_distributors, role) {
+            _ if is_cumulative => RELAY_INTERVAL,
+            (false, Some(PeerRole::Publisher)) => PUBLISHER_INTERVAL,
+            (false, _) => RELAY_INTERVAL,
+            (true, Some(PeerRole::Publisher)) => JOIN_PUBLISHER_INTERVAL,
+            (true, _) => JOIN_RELAY_INTERVAL,
         };
-        let divisor = if now < self.clock_batches.restart_end { RESTART_INTERVAL_DIVISOR } else { 1 };
-        self.clock_batches.next_send_time = now + interval / divisor;
-        let remaining_repeat_count = if has_viewer && distribution.is_some() { MAX_REPEAT_COUNT } else { 0 };
+        self.clock_batches.next_send_time = now + interval;
+        let remaining_repeat_count =
+            if has_viewer && has_distributors && !is_cumulative { MAX_REPEAT_COUNT } else { 0 };
         self.clock_batches.sent_batches.push_back(SentBatch { tree, links, sent_at: now, remaining_repeat_count });
         self.clock_batches.get_send_time()
     }

@@ -258,7 +258,11 @@ impl Broadcast {
                     content.fanout.keyframe_requests.record_request();
                 }
             }
+            (Viewer, Message::SubscribeNext(renditions)) => {
+                self.audience.insert_next_subscription(context.now.instant, link, renditions)
+            }
             (Viewer, Message::SetMaxRendition(rendition)) => {
+                self.audience.remove_next_subscription(link);
                 self.content.iter_mut().for_each(|content| content.fanout.set_max_rendition(link, rendition));
             }
             (Viewer, Message::Skip { start, rendition }) => {
@@ -350,6 +354,7 @@ impl Broadcast {
                 }
             }
             (Parent | Child | Viewer, Message::Unsubscribe) => {
+                self.audience.remove_next_subscription(link);
                 if let Some(content) = &mut self.content {
                     content.fanout.unsubscribe(link);
                 }
@@ -401,10 +406,13 @@ impl Broadcast {
             if signed.get_unverified().get_distribution().is_some() {
                 let interval = Duration::from_secs_f64(self.audience.len() as f64 / MAX_RESTART_BATCH_RATE);
                 context.endpoint.raise_send_interval(interval.min(MAX_SEND_INTERVAL));
-                self.requeue_clock_requests(context.now.instant);
+                self.restart_clock_requests(context.now.instant, link);
             }
             let content = self.content.insert(Content::new(signed));
             self.audience.send_to_all(context.endpoint, &content.create_announcement());
+            for (viewer, renditions) in self.audience.take_next_subscriptions(context.now.instant) {
+                content.fanout.subscribe_viewer(context.now.instant, viewer, Start::Keyframe, renditions);
+            }
             self.reset_neighbors();
             self.joins.clear(context.now.instant, context.endpoint);
             self.source = Some(link);

@@ -1,4 +1,6 @@
-//! Viewers' requests for a clock proof.
+//! Viewers' requests for a clock proof, and their return after a publisher's restart.
+
+use std::collections::BTreeSet;
 
 use blindrelay_proto::StreamKind;
 use blindrelay_proto::clock_proof::ClockProof;
@@ -36,21 +38,69 @@ fn lost_clock_request_is_repeated_twice_and_answered_once() {
 }
 
 #[test]
-fn new_incarnation_gets_the_newest_unanswered_request_of_a_viewer() {
+fn clock_request_from_a_stall_is_repeated_when_the_stream_resumes() {
     let mut network = Network::new();
-    let kind = create_distributed_kind();
-    network.connect_publisher_of_kind(kind.clone());
+    let (publisher, identity, _) = network.connect_publisher_of_kind(create_distributed_kind());
     let viewer = network.connect_viewer();
-    for nonce in [[6; 32], [7; 32]] {
-        network.send_message(viewer, &Message::ClockRequest(nonce));
-        network.run_for(600);
-    }
+    network.run_for(600);
+    network.send_message(viewer, &Message::ClockRequest([7; 32]));
+    network.run_for(600);
+    network.messages.clear();
+    network.send_heartbeat(publisher, &identity, 1);
+    assert!(network.messages.contains(&(publisher, Message::ClockRequest([7; 32]))));
+}
+
+/// Returns the link of a publisher that has announced incarnation 2, with its keys and header.
+fn connect_successor(network: &mut Network) -> (LinkId, Identity, StreamHeader) {
     let signer = network.issue_signer(Role::Publisher(CHANNEL));
-    let successor = network.connect(CHANNEL, Admission::Credential(signer.credential.clone()), &signer.identity);
-    let header = StreamHeader::new(CHANNEL, 2, signer.identity.public(), kind);
-    network.send_message(successor, &Message::Announce(Box::new(signer.sign(header))));
-    let requests = network.find_messages(successor).filter(|message| matches!(message, Message::ClockRequest(_)));
-    assert_eq!(Vec::from_iter(requests), [&Message::ClockRequest([7; 32])]);
+    let link = network.connect(CHANNEL, Admission::Credential(signer.credential.clone()), &signer.identity);
+    let header = StreamHeader::new(CHANNEL, 2, signer.identity.public(), create_distributed_kind());
+    network.send_message(link, &Message::Announce(Box::new(signer.sign(header.clone()))));
+    (link, signer.identity, header)
+}
+
+#[test]
+fn one_proof_of_a_successor_answers_the_newest_request_of_each_link_from_the_outage() {
+    let mut network = Network::new();
+    network.connect_publisher_of_kind(create_distributed_kind());
+    let (viewer, child) = (network.connect_viewer(), network.connect_hostile_relay(CHANNEL));
+    for (link, nonce) in [(viewer, [5; 32]), (viewer, [6; 32]), (child, [7; 32])] {
+        network.run_for(600);
+        network.send_message(link, &Message::ClockRequest(nonce));
+    }
+    network.run_for(200);
+    let (successor, identity, header) = connect_successor(&mut network);
+    let Some(&Message::ClockRequest(root)) =
+        network.find_messages(successor).find(|message| matches!(message, Message::ClockRequest(_)))
+    else {
+        panic!("the successor got no ClockRequest")
+    };
+    network.send_message(successor, &Message::ClockProof(Box::new(ClockProof::sign(&header, &identity, root, 1))));
+    let answers = network.messages.iter().filter_map(|(link, message)| match message {
+        Message::ClockProof(proof) if proof.verify(&header) => Some((*link, proof.nonce)),
+        _ => None,
+    });
+    assert_eq!(BTreeSet::from_iter(answers), [(viewer, [6; 32]), (child, [7; 32])].into());
+}
+
+#[test]
+fn successor_feeds_only_the_viewers_with_a_recent_subscription_to_it() {
+    let mut network = Network::new();
+    network.connect_publisher_of_kind(create_distributed_kind());
+    let [expired, withdrawn, subscribed, _silent] = [(); 4].map(|()| network.connect_viewer());
+    let subscription = Message::SubscribeNext(Default::default());
+    network.send_message(expired, &subscription);
+    network.run_for(2000);
+    for (link, message) in [(withdrawn, &subscription), (withdrawn, &Message::Unsubscribe), (subscribed, &subscription)]
+    {
+        network.send_message(link, message);
+    }
+    let (successor, identity, _) = connect_successor(&mut network);
+    let mut bundle = Bundle { incarnation: 2, sequence: 1, ..Bundle::default() };
+    bundle.sign(&CHANNEL, &identity);
+    network.send_bundle(successor, &bundle);
+    network.run_for(300);
+    assert_eq!(network.sequences, [(subscribed, 1)]);
 }
 
 #[test]
