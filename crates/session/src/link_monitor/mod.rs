@@ -201,7 +201,8 @@ impl LinkMonitor {
 
     /// Returns when the answer to the first ping is overdue, unless another packet arrives.
     pub fn get_answer_deadline(&self, status: &LinkStatus) -> Instant {
-        let first_ping = (status.last_received + self.ping_delay.0 + status.ping_allowance).max(self.ping_delay.1);
+        let ping_delay = (self.ping_delay.0 + status.ping_allowance).saturating_sub(status.ping_lead);
+        let first_ping = (status.last_received + ping_delay).max(self.ping_delay.1);
         // Only a ping brings a packet on a link without media, so that needs the whole round trip.
         let is_streaming = self.stall_timeout.is_some()
             && self.is_proven()

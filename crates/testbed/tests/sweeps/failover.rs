@@ -50,6 +50,18 @@ fn relays_fetch_the_backlog_from_a_new_parent_without_probing_the_rate() {
     assert_sweep_and_seeds_pass(text, &[2], &FaultConfig::default());
 }
 
+/// The three round trips and the pings take 190 ms, which leaves no room for the longest send interval.
+#[test]
+fn viewers_of_a_relay_with_frequent_batches_notice_its_death_early() {
+    let text = "name = 'failover'\nseed = 1\nduration_s = 12\ncluster = { relay_count = 2, roster_count = 1 }
+        media.m = { audio_kbps = 32 }\nlink.l = { rtt_ms = 40 }\nlink.server = { rtt_ms = 2 }
+        network = { backbone = 'server', publisher = 'server', clients = { l = 1 } }
+        broadcast = [{ name = 'b', media = 'm', ramp_s = 1, viewer_count = 12 }]
+        event = [{ at_s = 7, action = 'kill', target = 'relay:ingest' }]
+        expect = { 'viewers.resume_ms.max' = { max = 340 } }";
+    assert_sweep_passes(text, &FaultConfig::default());
+}
+
 #[test]
 fn a_rolling_restart_leaves_the_load_balanced() {
     let create_event =

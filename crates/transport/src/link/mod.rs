@@ -300,6 +300,11 @@ impl Link {
         if self.is_overloaded() || self.is_narrow_call() { allowance.max(MAX_PING_ALLOWANCE) } else { allowance }
     }
 
+    /// Returns what is subtracted from that delay.
+    fn get_ping_lead(&self) -> Duration {
+        if self.is_overloaded() { Duration::ZERO } else { self.ping_allowance.get_lead(self.last_received) }
+    }
+
     /// Returns the loss that redundancy is computed for. An overload's own loss gets none, or repair would feed it.
     fn get_repair_loss(&self) -> f64 {
         let loss = self.controller.policy().repair_loss;

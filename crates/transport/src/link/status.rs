@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use blindrelay_proto::Instant;
+use blindrelay_proto::timeouts::PING_INTERVAL;
 
 use super::Link;
 use crate::Flow;
@@ -50,8 +51,10 @@ pub struct LinkStatus {
     /// When the last authentic packet arrived.
     pub last_received: Instant,
     /// What is added to the delay of the first ping, because the peer is short of CPU or the path of rate. On a call's
-    /// narrow or idle link it includes the time of two repeats.
+    /// narrow or idle link, and on the link to a late relay, it includes the longer time of the repeats.
     pub ping_allowance: Duration,
+    /// What is subtracted from that delay on a viewer's link, because its batches have been close together.
+    pub ping_lead: Duration,
     /// Since when the peer has reported none of the pings and symbols that it was sent. Media alone is reported every
     /// 500 ms, and the rest at once.
     pub unanswered_since: Option<Instant>,
@@ -110,14 +113,19 @@ impl Link {
 
     pub fn get_status(&self) -> LinkStatus {
         let controller = &self.controller;
+        let repeat_duration = match (self.saves_pings(), self.ping_allowance.is_relay_late()) {
+            (true, _) => 2 * self.get_narrow_ping_interval(),
+            (false, true) => self.get_narrow_ping_interval() - PING_INTERVAL,
+            (false, false) => Duration::ZERO,
+        };
         LinkStatus {
             address: self.address,
             rtt: controller.rtt(),
             base_rtt: controller.base_rtt(),
             queue_delay: self.controller.get_queue_delay(),
             last_received: self.last_received,
-            ping_allowance: self.get_ping_allowance()
-                + if self.saves_pings() { 2 * self.get_narrow_ping_interval() } else { Duration::ZERO },
+            ping_allowance: self.get_ping_allowance() + repeat_duration,
+            ping_lead: self.get_ping_lead(),
             unanswered_since: Some(self.unanswered_since).filter(|time| *time != Instant::MAX),
             loss: controller.policy().repair_loss,
             total_loss: controller.get_total_loss(),

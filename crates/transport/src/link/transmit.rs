@@ -345,7 +345,7 @@ impl Link {
 
     fn get_min_ping_interval(&self) -> Duration {
         let interval = if self.is_overloaded() { OVERLOAD_PING_INTERVAL } else { PING_INTERVAL };
-        let is_sparing = self.may_be_narrow_call() || self.saves_pings();
+        let is_sparing = self.may_be_narrow_call() || self.saves_pings() || self.ping_allowance.is_relay_late();
         if is_sparing { interval.max(self.get_narrow_ping_interval()) } else { interval }
     }
 
@@ -359,6 +359,7 @@ impl Link {
         }
         // The interval grows with the queue and the silence, so a congested path or a dead peer gets few pings.
         let delay = Duration::from_millis(self.ping_delay_ms.into()) + self.get_ping_allowance();
+        let delay = delay.saturating_sub(self.get_ping_lead());
         let interval = (min_interval + self.controller.get_queue_delay() / 2)
             .max(((self.last_ping - self.last_received).saturating_sub(delay) / 3).min(MAX_PING_BACKOFF));
         let report_time = self.unanswered_since + REPORT_TIMEOUT + self.controller.rtt();

@@ -337,6 +337,46 @@ fn viewer_of_a_busy_relay_delays_its_pings_only_after_a_keyframe() {
     }
 }
 
+/// Returns a viewer with a round trip of 60 ms, whose last batch has just arrived.
+fn create_playing_viewer() -> Broadcast {
+    let mut broadcast = Broadcast::join(LinkProfile { rtt_ms: 60.0, ..LinkProfile::default() }, 1, &[], 2000, 100);
+    let pair = &mut broadcast.pair;
+    pair.client.node_mut().set_link_config(pair.client_link, LinkRole::Viewer.get_config());
+    broadcast.play(6000);
+    while broadcast.play(1).is_empty() {}
+    broadcast
+}
+
+/// Returns when the viewer sends a datagram in the next `duration_ms`, in which no bundle is added.
+fn list_send_times_ms(pair: &mut Pair, duration_ms: u64) -> Vec<u64> {
+    let has_sent = |_: &u64| {
+        let count = pair.client.get_stats(Direction::Outbound).datagram_count;
+        pair.step();
+        pair.client.get_stats(Direction::Outbound).datagram_count > count
+    };
+    (0..duration_ms).filter(has_sent).collect()
+}
+
+#[test]
+fn viewer_pings_soon_after_frequent_batches_and_slowly_once_the_relay_has_answered() {
+    let mut broadcast = create_playing_viewer();
+    // A report may be due, but not in both periods.
+    let times_ms = list_send_times_ms(&mut broadcast.pair, 380);
+    assert!(times_ms.iter().filter(|time_ms| (65..120).contains(*time_ms)).count() >= 2, "times_ms = {times_ms:?}");
+    assert!(times_ms.iter().filter(|time_ms| **time_ms > 120).count() <= 1, "times_ms = {times_ms:?}");
+}
+
+#[test]
+fn viewer_of_a_late_relay_repeats_a_ping_only_after_a_round_trip() {
+    let mut broadcast = create_playing_viewer();
+    broadcast.pair.run_for(250);
+    while broadcast.play(1).is_empty() {}
+    broadcast.pair.set_profile(create_profile(100.0, 60.0));
+    let times_ms = list_send_times_ms(&mut broadcast.pair, 700);
+    // One of the datagrams may be a report.
+    assert!((2..=4).contains(&times_ms.len()), "times_ms = {times_ms:?}");
+}
+
 #[test]
 fn child_relay_overtakes_the_viewers_of_a_late_worker() {
     let mut broadcast = Broadcast::join(create_profile(0.0, 20.0), 1, &[], 2000, 0);
