@@ -5,7 +5,7 @@ use std::time::Duration;
 use blindrelay_net::{Direction, LinkProfile};
 use blindrelay_roster::{AdminEvent, RequestError, RequestId};
 
-use crate::cluster::Cluster;
+use crate::cluster::{ADMIN_PORT, Cluster};
 use crate::fixture::{CHANNEL, create_subscribers};
 
 const TIMEOUT: Duration = Duration::from_secs(2);
@@ -35,6 +35,19 @@ fn bulk_removal_finishes_on_a_slow_uplink() {
     limit_bandwidth(&mut cluster, Direction::Outbound, 2000.0);
     let request = cluster.start_removal(0..30_000);
     wait_for_success(&mut cluster, request);
+}
+
+/// A link that is replaced repeats its whole transfer.
+#[test]
+fn links_that_share_a_slow_uplink_are_not_replaced() {
+    const SUBSCRIBER_COUNT: usize = 20_000;
+    for bandwidth_kbps in [500.0, 2000.0] {
+        let mut cluster = Cluster::start(5);
+        limit_bandwidth(&mut cluster, Direction::Outbound, bandwidth_kbps);
+        cluster.remove_subscribers(0..SUBSCRIBER_COUNT);
+        let length_per_key = cluster.traffic[&ADMIN_PORT] / 5 / SUBSCRIBER_COUNT;
+        assert!(length_per_key < 28, "{length_per_key} bytes for each key and node at {bandwidth_kbps} kbit/s");
+    }
 }
 
 #[test]
