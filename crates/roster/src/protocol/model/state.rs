@@ -30,6 +30,9 @@ pub enum Exchange<Q, R> {
     Reply(R),
 }
 
+/// The request and the reply both have the nonce.
+pub type WriteExchange = Exchange<(Round, u64), (u64, BootId, PeerBoots)>;
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Machine {
     /// A write's token is its nonce.
@@ -117,7 +120,7 @@ impl Publisher {
 pub struct State {
     pub machines: Vec<Arc<Machine>>,
     write: Option<QuorumWrite>,
-    pub write_exchanges: Vec<Exchange<(Round, u64), (u64, BootId, PeerBoots)>>,
+    pub write_exchanges: Vec<WriteExchange>,
     /// The crash vector of each node. They are empty without `has_crash_vectors`, and after the confirmation.
     peer_boots: Vec<PeerBoots>,
     /// The boot ID of each node's first acknowledgement. Only [`Defect::OneRoundWrite`] uses it.
