@@ -4,8 +4,8 @@
 //! completes the registration, for which its conditions must hold at that time. It goes live only once a majority has
 //! stored that completion: viewers refuse its predecessor for good, so that must end whatever restarts.
 //!
-//! A node acknowledges no write below its highest incarnation. So a publisher that waits for no other makes an **early**
-//! write of its Unix time, directly behind its hello. If that number is too low, the read has taken no longer.
+//! A publisher that waits for no other makes an **early** write of its Unix time, directly behind its hello and its read.
+//! That counts only if a majority's replies show lower numbers. Otherwise the read has taken no longer.
 
 use std::time::Duration;
 
@@ -80,13 +80,24 @@ struct EarlyWrite {
     /// The nodes that were sent it with `EARLY_NONCE`, and those that have acknowledged that.
     sent: SlotSet,
     acknowledged: SlotSet,
+    /// The nodes that have reported a lower number, and so have answered the read before they got the write.
+    read: SlotSet,
 }
 
 impl Attempt {
     /// A reservation needs no second round, because the completion repeats its value.
     fn is_stored(&self, node_count: usize) -> bool {
-        let early_count = self.early.as_ref().map_or(0, |early| early.acknowledged.len());
-        self.write.has_first_round() || early_count >= get_majority(node_count)
+        let Some(early) = &self.early else { return self.write.has_first_round() };
+        let is_majority = |slots: SlotSet| slots.len() >= get_majority(node_count);
+        is_majority(early.read) && (is_majority(early.acknowledged) || self.write.has_first_round())
+    }
+
+    /// Returns whether it is an early write whose number another key has, or that has overwritten the value to be read.
+    /// A node of release 0.4.0 acknowledges the same number for a higher key.
+    fn is_failed_early_write(&self, highest_foreign: Option<Incarnation>, node_count: usize) -> bool {
+        self.early.is_some()
+            && (highest_foreign.is_some_and(|foreign| foreign.number >= self.incarnation.number)
+                || (self.write.has_first_round() && !self.is_stored(node_count)))
     }
 }
 
@@ -189,10 +200,14 @@ impl Registration {
         self.update_attempt(now);
     }
 
-    /// Starts the early write, unless `takeover` may wait for another publisher or a node has reported an incarnation.
+    /// Starts the early write, unless `takeover` may wait for another publisher or a node has replied.
     pub fn start_early_write(&mut self, now: Now, takeover: Takeover) {
         let is_first = self.state == RegistrationState::Pending && self.write_count == 0;
-        if is_first && takeover == Takeover::Immediate && !self.is_test_data && self.highest.is_none() {
+        if is_first
+            && takeover == Takeover::Immediate
+            && !self.is_test_data
+            && self.reply_times.iter().all(Option::is_none)
+        {
             self.start_attempt(now);
             self.attempt.iter_mut().for_each(|attempt| attempt.early = Some(EarlyWrite::default()));
         }
@@ -256,6 +271,11 @@ impl Registration {
         let foreign = reply.incarnation.filter(|incarnation| incarnation.signing_key != self.signing_key);
         self.highest_foreign = self.highest_foreign.max(foreign);
         self.reported_incarnations[slot] = reply.incarnation;
+        if let Some(Attempt { incarnation, early: Some(early), .. }) = &mut self.attempt
+            && reply.incarnation.is_none_or(|reported| reported.number < incarnation.number)
+        {
+            early.read.set(slot, true);
+        }
         let is_no_better = reply.has_media && now.instant - send_time > MAX_REPLACING_ROUND_TRIP;
         self.vacancy_times[slot] = (reply.is_vacant && !is_no_better).then_some(now.instant);
         self.without_media.set(slot, !reply.has_media);
@@ -359,8 +379,9 @@ impl Registration {
         {
             self.start_write(now.instant, renumbered, Update::Incarnation);
         }
-        if let Some(attempt) = self.attempt.take_if(|attempt| Some(attempt.incarnation) < self.highest) {
-            self.conflict_count += u64::from(attempt.early.is_none());
+        self.attempt.take_if(|attempt| attempt.is_failed_early_write(self.highest_foreign, self.node_count));
+        if self.attempt.take_if(|attempt| Some(attempt.incarnation) < self.highest).is_some() {
+            self.conflict_count += 1;
         }
         let is_immediate = self.is_immediate();
         let is_eligible =
@@ -450,5 +471,44 @@ impl Registration {
     pub fn poll_request(&mut self) -> Option<(usize, Request)> {
         let attempt = self.attempt.as_mut()?;
         attempt.write.poll_request(self.write_count, &attempt.batch)
+    }
+}
+
+/// The only node is of release 0.4.0. It misses the read if it begins to serve after the hello.
+#[test]
+fn early_write_takes_no_number_that_a_node_acknowledges_for_a_second_key() {
+    use blindrelay_proto::{Entropy, Identity, Role};
+
+    for has_read in [true, false] {
+        let (now, channel) = (Now { instant: Instant::from_micros(10_000_000), wall: UnixTime(7) }, StreamId([1; 16]));
+        let identity = Identity::generate(&mut Entropy::from_seed(1));
+        let signer = Signer::issue(&identity, identity.clone(), Role::Publisher(channel), UnixTime(u64::MAX));
+        let mut registration = Registration::new(signer, channel, VerifyingKey([2; 32]), MembershipHash([0; 16]), 1);
+        let create_reply = |incarnation| ProbeReply {
+            nonce: 0,
+            manifest: Default::default(),
+            incarnation: Some(incarnation),
+            is_vacant: false,
+            has_media: true,
+            is_superseded: false,
+            page: None,
+        };
+        let mut stored = Incarnation { number: 7, signing_key: VerifyingKey([1; 32]) };
+        registration.start(now, Takeover::Immediate);
+        let mut requests = Vec::from_iter(registration.poll_early_request(0).filter(|_| has_read));
+        if has_read {
+            registration.handle_probe_reply(now, 0, now.instant, &create_reply(stored));
+        }
+        for _ in 0..10 {
+            requests.extend(registration.poll_request().map(|(_, request)| request));
+            for request in requests.drain(..) {
+                let (Request::Write { tag, .. } | Request::Confirm { tag }) = request else { panic!("{request:?}") };
+                stored = stored.max(registration.get_incarnation().unwrap());
+                registration.handle_acknowledgement(now, 0, tag, Ok(BootId([0; 16])));
+            }
+            registration.handle_probe_reply(now, 0, now.instant, &create_reply(stored));
+        }
+        let expected = Incarnation { number: 8, signing_key: VerifyingKey([2; 32]) };
+        assert_eq!(registration.state(), RegistrationState::Registered(expected), "has_read = {has_read}");
     }
 }

@@ -224,16 +224,16 @@ fn successor_waits_for_the_end_of_a_silent_publisher_or_for_its_number() {
     cluster.wait_until(|cluster| cluster.publishers[successor].node().incarnation.is_some());
 }
 
-/// They are the link's handshake, the hello with the reservation, and the two rounds of the completion.
+/// They are the link's handshake, the hello with the read and the reservation, and the completion.
 #[test]
-fn restarted_publisher_registers_in_four_round_trips() {
+fn restarted_publisher_registers_in_three_round_trips() {
     let mut cluster = start_broadcast();
     let successor = cluster.add_publisher();
     for direction in [Direction::Inbound, Direction::Outbound] {
         cluster.publishers[successor].set_default(direction, LinkProfile { rtt_ms: 100.0, ..LinkProfile::default() });
     }
     let duration = cluster.wait_until(|cluster| has_view(cluster, successor));
-    assert!(duration < Duration::from_millis(450), "{duration:?}");
+    assert!(duration < Duration::from_millis(350), "{duration:?}");
     assert!(cluster.publishers[successor].node().incarnation > cluster.publishers[0].node().incarnation);
 }
 
