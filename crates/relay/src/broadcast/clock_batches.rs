@@ -1,4 +1,7 @@
 //! Combines the clock requests of a worker's links, so that the publisher's load does not depend on the audience.
+//!
+//! During a stall of a stream with distributors, each batch is **cumulative**: it has the newest unanswered nonce of every
+//! link. So the ingest relay's batch covers the whole audience, and a new publisher answers that in one round trip.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -36,6 +39,7 @@ struct SentBatch {
     links: Vec<Option<LinkId>>,
     sent_at: Instant,
     remaining_repeat_count: u32,
+    is_cumulative: bool,
 }
 
 impl SentBatch {
@@ -45,17 +49,46 @@ impl SentBatch {
     }
 }
 
+/// The newest unanswered nonce of a link, which every cumulative batch has.
+struct PendingNonce {
+    nonce: ClockNonce,
+    expiry: Instant,
+    /// Whether the link has got the proof for an older nonce.
+    has_older_proof: bool,
+}
+
 #[derive(Default)]
 pub struct ClockBatches {
     queued_nonces: BTreeMap<LinkId, VecDeque<ClockNonce>>,
     /// Oldest first.
     sent_batches: VecDeque<SentBatch>,
     next_send_time: Instant,
-    /// Whether the newest batch is from a stall of the current incarnation. It is repeated once, when the stall ends.
-    is_cumulative: bool,
+    pending_nonces: BTreeMap<LinkId, PendingNonce>,
+    /// Whether one more cumulative batch is due once the stream is not stalled.
+    needs_cumulative_repeat: bool,
 }
 
 impl ClockBatches {
+    /// Makes the queue hold the newest unanswered nonce of each link.
+    fn accumulate_nonces(&mut self, now: Instant) {
+        self.pending_nonces.retain(|_, pending| now < pending.expiry);
+        for (link, mut nonces) in std::mem::take(&mut self.queued_nonces) {
+            let expiry = now + BATCH_LIFETIME;
+            let pending = nonces.pop_back().map(|nonce| (link, PendingNonce { nonce, expiry, has_older_proof: false }));
+            self.pending_nonces.extend(pending);
+        }
+        self.queued_nonces.extend(self.pending_nonces.iter().map(|(link, pending)| (*link, [pending.nonce].into())));
+    }
+
+    /// Returns whether `link` gets the proof for its `nonce` in a cumulative batch. A publisher that resumes answers all
+    /// batches of the stall, of which a link needs only the first and the one with its newest nonce.
+    fn accept_cumulative_proof(&mut self, link: LinkId, nonce: ClockNonce) -> bool {
+        match self.pending_nonces.get_mut(&link) {
+            Some(pending) if pending.nonce != nonce => !std::mem::replace(&mut pending.has_older_proof, true),
+            _ => self.pending_nonces.remove(&link).is_some(),
+        }
+    }
+
     /// Returns when the next batch is due.
     fn get_send_time(&self) -> Option<Instant> {
         let repeat_times = self.sent_batches.iter().filter_map(SentBatch::get_repeat_time);
@@ -81,28 +114,11 @@ impl Broadcast {
         nonces.push_back(nonce);
     }
 
-    /// Queues the nonces of the newest batch again, unless their links have closed or have sent newer ones.
-    ///
-    /// During a stall each batch so has the newest nonce of every link, and the ingest relay's covers the whole audience.
-    /// A new publisher answers that within one round trip.
-    fn requeue_clock_requests(&mut self) {
-        let ClockBatches { queued_nonces, sent_batches, .. } = &mut self.clock_batches;
-        let Some(SentBatch { tree, links, .. }) = sent_batches.back() else { return };
-        for (leaf_index, link) in links.iter().enumerate().rev() {
-            if let Some(link) = link.filter(|link| self.audience.contains(*link) || self.neighbors.contains_key(link)) {
-                queued_nonces.entry(link).or_insert_with(|| [tree.get_leaf(leaf_index)].into());
-            }
-        }
-    }
-
-    /// Makes the requests from the outage due if the neighbor at `link`, which has announced a new incarnation, is its
-    /// publisher. Any other neighbor has passed them on.
+    /// Makes a cumulative batch due if the neighbor at `link`, which has announced a new incarnation, is its publisher.
+    /// Any other neighbor has passed the requests on.
     pub(super) fn restart_clock_requests(&mut self, now: Instant, link: LinkId) {
-        self.clock_batches.is_cumulative = false;
-        if self.neighbors.get(&link).is_some_and(|neighbor| neighbor.role == PeerRole::Publisher) {
-            self.requeue_clock_requests();
-            self.clock_batches.next_send_time = now;
-        }
+        let is_publisher = self.neighbors.get(&link).is_some_and(|neighbor| neighbor.role == PeerRole::Publisher);
+        (self.clock_batches.needs_cumulative_repeat, self.clock_batches.next_send_time) = (is_publisher, now);
     }
 
     /// Answers every request of the batch whose root `proof` answers.
@@ -111,10 +127,15 @@ impl Broadcast {
         let batch = (batches.iter().position(|batch| batch.tree.root() == proof.nonce))
             .filter(|_| self.content.as_ref().is_some_and(|content| proof.verify(content.header.get_unverified())))
             .and_then(|index| batches.remove(index));
-        let Some(SentBatch { tree, links, .. }) = batch else { return context.count_drop("unexpected_clock_proof") };
+        let Some(SentBatch { tree, links, is_cumulative, .. }) = batch else {
+            return context.count_drop("unexpected_clock_proof");
+        };
         for (leaf_index, link) in links.into_iter().enumerate() {
             match link {
                 None => self.handle_clock_proof(context, &tree.derive_proof(leaf_index, proof)),
+                Some(link)
+                    if is_cumulative
+                        && !self.clock_batches.accept_cumulative_proof(link, tree.get_leaf(leaf_index)) => {}
                 Some(link) if self.audience.contains(link) || self.neighbors.contains_key(&link) => {
                     let message = Message::ClockProof(Box::new(tree.derive_proof(leaf_index, proof)));
                     send_signal(context, Flow::Control, Some(link), &message);
@@ -129,20 +150,17 @@ impl Broadcast {
         let now = context.now.instant;
         while self.clock_batches.sent_batches.pop_front_if(|batch| now >= batch.sent_at + BATCH_LIFETIME).is_some() {}
         let is_stalled = now >= self.last_progress + RELAY_STALL_TIMEOUT;
-        if self.clock_batches.is_cumulative && !is_stalled {
-            self.clock_batches.is_cumulative = false;
-            self.requeue_clock_requests();
-        }
-        let send_time = self.clock_batches.get_send_time();
+        let is_repeat = self.clock_batches.needs_cumulative_repeat && !is_stalled;
+        let send_time = if is_repeat { Some(now) } else { self.clock_batches.get_send_time() };
         if send_time.is_none_or(|time| now < time) {
             return send_time;
         }
         let has_distributors =
             self.content.as_ref().is_some_and(|content| content.header.get_unverified().get_distribution().is_some());
-        let is_cumulative = has_distributors && is_stalled;
-        self.clock_batches.is_cumulative = is_cumulative;
+        self.clock_batches.needs_cumulative_repeat = has_distributors && is_stalled;
+        let is_cumulative = self.clock_batches.needs_cumulative_repeat || is_repeat;
         if is_cumulative {
-            self.requeue_clock_requests();
+            self.clock_batches.accumulate_nonces(now);
         }
         let next_hop = self.find_next_hop(now, context);
         let (mut links, mut nonces): (Vec<_>, Vec<_>) = (std::mem::take(&mut self.clock_batches.queued_nonces)
@@ -162,7 +180,7 @@ impl Broadcast {
         send_signal(context, Flow::Control, next_hop, &Message::ClockRequest(tree.root()));
         let role = next_hop.and_then(|link| self.neighbors.get(&link)).map(|neighbor| neighbor.role);
         let interval = match (has_distributors, role) {
-            _ if is_cumulative => RELAY_INTERVAL,
+            _ if is_stalled && has_distributors => RELAY_INTERVAL,
             (false, Some(PeerRole::Publisher)) => PUBLISHER_INTERVAL,
             (false, _) => RELAY_INTERVAL,
             (true, Some(PeerRole::Publisher)) => JOIN_PUBLISHER_INTERVAL,
@@ -171,7 +189,13 @@ impl Broadcast {
         self.clock_batches.next_send_time = now + interval;
         let remaining_repeat_count =
             if has_viewer && has_distributors && !is_cumulative { MAX_REPEAT_COUNT } else { 0 };
-        self.clock_batches.sent_batches.push_back(SentBatch { tree, links, sent_at: now, remaining_repeat_count });
+        self.clock_batches.sent_batches.push_back(SentBatch {
+            tree,
+            links,
+            sent_at: now,
+            remaining_repeat_count,
+            is_cumulative,
+        });
         self.clock_batches.get_send_time()
     }
 }

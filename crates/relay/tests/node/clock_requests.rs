@@ -50,6 +50,31 @@ fn clock_request_from_a_stall_is_repeated_when_the_stream_resumes() {
     assert!(network.messages.contains(&(publisher, Message::ClockRequest([7; 32]))));
 }
 
+#[test]
+fn viewer_gets_two_proofs_when_a_publisher_answers_all_batches_of_its_pause() {
+    let mut network = Network::new();
+    let (publisher, identity, _) = network.connect_publisher_of_kind(create_distributed_kind());
+    let [viewer, other_viewer] = [(); 2].map(|()| network.connect_viewer());
+    network.run_for(600);
+    for index in 0..20 {
+        network.send_message(if index % 5 == 0 { viewer } else { other_viewer }, &Message::ClockRequest([index; 32]));
+        network.run_for(100);
+    }
+    network.send_heartbeat(publisher, &identity, 1);
+    let header = StreamHeader::new(CHANNEL, 1, identity.public(), create_distributed_kind());
+    for (_, message) in std::mem::take(&mut network.messages) {
+        if let Message::ClockRequest(root) = message {
+            let proof = ClockProof::sign(&header, &identity, root, 1);
+            network.send_message(publisher, &Message::ClockProof(Box::new(proof)));
+        }
+    }
+    let nonces = network.find_messages(viewer).filter_map(|message| match message {
+        Message::ClockProof(proof) => Some(proof.nonce),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(nonces), [[0; 32], [15; 32]]);
+}
+
 /// Returns the link of a publisher that has announced incarnation 2, with its keys and header.
 fn connect_successor(network: &mut Network) -> (LinkId, Identity, StreamHeader) {
     let signer = network.issue_signer(Role::Publisher(CHANNEL));
