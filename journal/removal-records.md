@@ -45,6 +45,7 @@ The model has one register for each field. It omits the quorums, aliases, expiri
 
 - A removal by command reads four more registers for each subscriber. Removing 40,000 from five nodes over an uplink of 2 Mbit/s took 146 s and 36.4 MB, against 95 s and 23.4 MB in 0.4.0 (one run each).
   A write that returns its merged registers would save one of the reads. Skipping the read of activations where no service has recorded its start would save another, but misses those of a service of 0.4.0.
+  [Packed requests](bulk-removals.md) have since removed the bytes instead.
 With three nodes at a round trip of 100 ms, a replacement took 1.4 s instead of 5.4 s, and a renewal 0.8 s instead of 3.5 s. A lapse took 1.1 s, and an unchanged link 0.3 s.
 A member has 3 entries at first and 9 after a lapse and renewal, as before, and no more after further ones.
 
