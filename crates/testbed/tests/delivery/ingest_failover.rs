@@ -7,7 +7,6 @@ use rayon::prelude::*;
 
 use crate::network::{Fault, Network};
 
-const SEED_COUNT: u64 = 21;
 const FRAME_INTERVAL_MS: u64 = 20;
 const KEYFRAME_INTERVAL_MS: u64 = 2000;
 /// A keyframe's time, by which the links have measured their loss and rate.
@@ -43,8 +42,8 @@ impl Broadcast {
     }
 }
 
-/// Returns the median time from the ingest relay's death until another relay has the frames of the next 100 ms.
-fn measure_failover_ms(frame_length: usize) -> u64 {
+/// Returns the sorted times from the ingest relay's death until another relay has the frames of the next 100 ms.
+fn measure_failovers_ms(frame_length: usize) -> Vec<u64> {
     let measure = |seed| {
         let mut broadcast = Broadcast::start(5.0, frame_length, seed);
         let fault = Fault::RelayPartition(broadcast.network.publisher.node().get_relay().unwrap());
@@ -54,20 +53,20 @@ fn measure_failover_ms(frame_length: usize) -> u64 {
         }
         broadcast.time_ms - FAULT_TIME_MS
     };
-    let mut durations_ms: Vec<_> = (0..SEED_COUNT).into_par_iter().map(measure).collect();
+    let mut durations_ms: Vec<_> = (0..100).into_par_iter().map(measure).collect();
     durations_ms.sort_unstable();
     println!("durations_ms = {durations_ms:?}");
-    durations_ms[durations_ms.len() / 2]
+    durations_ms
 }
 
 #[test]
 fn standby_that_has_lost_its_parent_gets_the_stream_after_fewer_pings_and_without_a_round_trip() {
-    assert!(measure_failover_ms(100) <= 215);
+    assert!(measure_failovers_ms(100)[50] <= 215);
 }
 
 #[test]
 fn new_ingest_relay_gets_the_backlog_at_the_rate_of_the_uplink() {
-    assert!(measure_failover_ms(2400) <= 335);
+    assert!(measure_failovers_ms(2400)[50] <= 335);
 }
 
 /// The standby reports a silent parent in each period, as a hostile one could.
@@ -86,6 +85,6 @@ fn false_reports_of_a_silent_parent_move_the_publisher_at_most_once_in_30_s() {
         move_times_ms.windows(2).any(|times_ms| times_ms[1] - times_ms[0] < 30_000)
     };
     // The loss alone causes a move about once in 1,000 s.
-    let seeds: Vec<_> = (0..SEED_COUNT).into_par_iter().filter(has_repeated_move).collect();
+    let seeds: Vec<_> = (0..21).into_par_iter().filter(has_repeated_move).collect();
     assert!(seeds.len() <= 2, "seeds = {seeds:?}");
 }

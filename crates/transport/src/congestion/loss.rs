@@ -67,12 +67,6 @@ impl LossEstimator {
         self.total.add_sample(sample, LOSS_WINDOW_S);
     }
 
-    /// Raises `link_loss` to the `loss` that is known from elsewhere, up to what a new link assumes.
-    pub fn apply_hint(&mut self, loss: f64) {
-        self.baseline.lost = self.baseline.lost.max(self.baseline.expected * loss.min(PRIOR_LOSS));
-        self.update_link_loss();
-    }
-
     /// Halves `link_loss`, because a full queue may have caused it.
     pub fn halve_link_loss(&mut self) {
         self.baseline.lost /= 2.0;

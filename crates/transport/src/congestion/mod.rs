@@ -289,12 +289,6 @@ impl Controller {
         self.update_policy(now);
     }
 
-    /// Starts from the `loss` of another link on the same path, if that is higher. An idle link has too few packets to measure it.
-    pub fn apply_loss_hint(&mut self, now: Instant, loss: f64) {
-        self.loss.apply_hint(loss);
-        self.update_policy(now);
-    }
-
     pub fn set_start_rate(&mut self, rate: f64) {
         self.bucket.start_rate = rate;
     }

@@ -246,12 +246,6 @@ impl Endpoint {
         }
     }
 
-    /// Raises the loss estimate of an idle `link` to the `loss` that is known from elsewhere, up to 10%.
-    pub fn apply_loss_hint(&mut self, link: LinkId, loss: f64) {
-        let now = self.output.now;
-        self.get_link_mut(link).into_iter().for_each(|link| link.controller.apply_loss_hint(now, loss));
-    }
-
     /// Makes a feed of `link` that starts without video probe from `rate`, in bytes per second, instead of from the audio's.
     pub fn set_start_rate(&mut self, link: LinkId, rate: f64) {
         self.get_link_mut(link).into_iter().for_each(|link| link.controller.set_start_rate(rate));
