@@ -5,6 +5,8 @@ use blindrelay_testbed::scenario::Scenario;
 use blindrelay_testbed::sim::{FaultConfig, simulate};
 use rayon::prelude::*;
 
+use crate::assert_sweep_passes;
+
 /// The video of the zone's 100 viewers takes about 90% of the last relay's thread, and the encoder grants no early keyframe.
 const LAST_RELAY: &str = "name = 'zone'\nseed = 1\nduration_s = 17\ncluster = { relay_count = 6, roster_count = 1, zone_count = 2 }
     simulator = { relay_slowdown = 32, zone_link = { bandwidth_kbps = 25000, datagrams_per_s = 100000, queue_ms = 200 } }
@@ -60,4 +62,17 @@ fn viewers_without_video_return_to_their_restarted_zone() {
     for report in simulate_seeds(&text, 2) {
         assert!(report.viewers.timeline[20].delivery.frozen_percent <= Some(1.0), "{report}");
     }
+}
+
+/// The backlog of each resumption queues at the viewer's own link, and nothing limits the link between the zones.
+#[test]
+fn queues_of_their_own_links_do_not_cost_remote_viewers_their_video() {
+    let text =
+        "name = 'zone'\nseed = 1\nduration_s = 11\ncluster = { relay_count = 2, roster_count = 1, zone_count = 2 }
+        media.m = { audio_kbps = 24, video_kbps = 1200 }
+        link.s = { rtt_ms = 20 }\nlink.l = { rtt_ms = 20, loss_percent = 10, bandwidth_kbps = 2400 }
+        network = { backbone = 's', publisher = 's', clients = { l = 1 } }
+        broadcast = [{ name = 'news', media = 'm', ramp_s = 1, viewer_count = 9 }]
+        event = [{ at_s = 3.6, action = 'kill', target = 'relay:interior' }]";
+    assert_sweep_passes(text, &FaultConfig::default());
 }

@@ -297,7 +297,7 @@ impl EgressBudget {
                 .map(|class| links.partition_point(|(other_class, _)| *other_class < class));
         let mut requests: Vec<_> =
             links.iter().map(|(_, link)| link.get_video_request(now + UPDATE_INTERVAL)).collect();
-        let remote_delays_s = links[remote_start..].iter().map(|(_, link)| link.voter.last_delay_s);
+        let remote_delays_s = links[remote_start..].iter().map(|(_, link)| link.voter.shared_delay_s);
         let has_remote_overflow = self.remote.limit_requests(now, &mut requests[remote_start..], remote_delays_s);
         let sum_video_rates =
             |requests: &[VideoRequest]| requests.iter().map(VideoRequest::get_video_rate).sum::<f64>();

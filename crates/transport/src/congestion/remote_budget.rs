@@ -95,7 +95,7 @@ impl RemoteBudget {
         self.phase == Phase::Overflow
     }
 
-    /// Adjusts the rate and lowers `requests` to it. `delays_s` are the queue delays of their links.
+    /// Adjusts the rate and lowers `requests` to it. `delays_s` are the delays of the queues that their links share.
     /// Returns whether the path overflows, so that no link can wait for a keyframe.
     pub fn limit_requests(
         &mut self,

@@ -57,12 +57,22 @@ pub struct Voter {
     vote_end: Instant,
     had_heavy_loss: bool,
     pub last_delay_s: f64,
+    /// The same, or 0 if the link's own bottleneck explains it.
+    pub shared_delay_s: f64,
     pub delivery_rate: f64,
 }
 
 impl Voter {
     pub fn new(now: Instant) -> Self {
-        Self { start: now, last_vote: now, vote_end: now, had_heavy_loss: false, last_delay_s: 0.0, delivery_rate: 0.0 }
+        Self {
+            start: now,
+            last_vote: now,
+            vote_end: now,
+            had_heavy_loss: false,
+            last_delay_s: 0.0,
+            shared_delay_s: 0.0,
+            delivery_rate: 0.0,
+        }
     }
 
     /// A new link, and one that overflows a bottleneck of its own again and again, vote only on queues.
@@ -84,6 +94,7 @@ impl Voter {
         self.last_vote = sample.now;
         let last_delay_s = std::mem::replace(&mut self.last_delay_s, sample.min_delay_s);
         let standing_delay_s = last_delay_s.min(sample.min_delay_s);
+        self.shared_delay_s = if sample.has_small_share() { sample.min_delay_s } else { 0.0 };
         let growth_s = sample.min_delay_s - last_delay_s;
         let weight = if standing_delay_s > MIN_SHARED_QUEUE_DELAY_S {
             CERTAIN_WEIGHT * i8::from(growth_s > -MIN_DRAIN_RATE * sample.duration_s)
