@@ -49,6 +49,12 @@ pub struct MediaDemand {
     pub is_adaptive: bool,
 }
 
+/// Returns the lowest video layer of `demand` if trains at `media_rate` would pass its first probe, and otherwise 0.
+pub fn find_unprobed_layer(demand: &MediaDemand, media_rate: f64) -> usize {
+    let lowest_layer = (1..MAX_LAYER_COUNT).find(|layer| demand.layer_rates[*layer] > 0.0);
+    lowest_layer.filter(|layer| media_rate > f64::from(demand.layer_rates[*layer]) * MIN_UNHELD_RATIO).unwrap_or(0)
+}
+
 pub struct LayerInput<'a> {
     pub sample: &'a Sample,
     pub change: Change,

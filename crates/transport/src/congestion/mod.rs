@@ -45,7 +45,7 @@ use self::allocation::{CapMode, VideoRequest};
 use self::audio_path::AudioPath;
 use self::bucket::BucketFit;
 use self::delay::RoundTrip;
-use self::layers::{LayerInput, LayerSelector};
+use self::layers::{LayerInput, LayerSelector, find_unprobed_layer};
 use self::loss::LossEstimator;
 use self::overshoot::OvershootGuard;
 use self::policer::PolicerDetector;
@@ -127,6 +127,8 @@ pub(crate) struct Controller {
     policer: PolicerDetector,
     voter: Voter,
     overload_end: Instant,
+    /// The rate at which trains arrived on the peer's previous link, or 0.
+    hinted_rate: f64,
     audio_path: AudioPath,
     /// The pacing rate while the link carries only a call's audio.
     audio_rate: Option<f64>,
@@ -165,6 +167,7 @@ impl Controller {
             policer: PolicerDetector::default(),
             voter: Voter::new(now),
             overload_end: Instant::ZERO,
+            hinted_rate: 0.0,
             audio_path: AudioPath::default(),
             audio_rate: None,
             shaper: ShaperDetector::default(),
@@ -286,6 +289,7 @@ impl Controller {
     /// Starts from the `rate` that the peer measured on another link, instead of the assumed one. 0 means unknown.
     pub fn apply_rate_hint(&mut self, now: Instant, rate: f64) {
         self.bucket.apply_hint(rate);
+        self.hinted_rate = rate;
         self.update_policy(now);
     }
 
@@ -299,8 +303,10 @@ impl Controller {
         self.update_policy(now);
     }
 
-    /// Starts a feed on `layer`. Layer 0 means that the peer's previous link carried no more.
+    /// Starts a feed on `layer`. Layer 0 means that the peer's previous link carried no more, so the video needs a probe
+    /// unless the peer's hint shows room for it.
     pub fn start_media(&mut self, now: Instant, demand: &MediaDemand, layer: usize) {
+        let layer = if layer == 0 { find_unprobed_layer(demand, self.hinted_rate * self.media_share) } else { layer };
         self.layers.start(now, demand, layer);
         self.overshoot.start_feed();
         self.bucket.start_media(now, self.get_source_rate() / self.media_share, self.layers.is_lowered());

@@ -197,6 +197,25 @@ fn viewer_that_resumes_at_a_saturated_worker_needs_no_probe_before_the_next_keyf
     assert!(accepted[0].video.is_none() && accepted.last().unwrap().video.is_some(), "{accepted:?}");
 }
 
+/// The previous relay may have lacked the video, or the time for it. The next keyframe is due before a probe could end.
+#[test]
+fn viewer_that_resumes_without_video_needs_a_probe_only_if_its_previous_link_was_narrow() {
+    for (hinted_rate, expects_video) in [(1_000_000, true), (100_000, false), (0, false)] {
+        let mut broadcast = Broadcast::join(create_profile(0.0, 150.0), 1, &LADDER[2..], 2000, 1900);
+        let Broadcast { pair, fanout, sequence, .. } = &mut broadcast;
+        pair.server.apply_rate_hint(pair.server_link, hinted_rate);
+        fanout.subscribe_viewer(
+            pair.now.instant,
+            pair.server_link,
+            Start::After(*sequence - 5),
+            RenditionRequest::default(),
+        );
+        let accepted = broadcast.play(1500);
+        assert_continuous(&accepted, 1);
+        assert_eq!(accepted.last().unwrap().video.is_some(), expects_video, "hinted_rate = {hinted_rate}");
+    }
+}
+
 /// A relay starts a joiner so if its cached keyframe is outdated, as during the backfill of a worker's first viewer.
 #[test]
 fn joiner_that_starts_at_the_newest_bundle_gets_one_picture_while_video_is_withheld() {
