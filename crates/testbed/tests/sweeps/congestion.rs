@@ -95,6 +95,19 @@ fn joiners_get_a_keyframe_while_the_budget_withholds_video() {
     assert_sweep_passes(&text, &FaultConfig::default());
 }
 
+/// The limit fits the second rendition with its repair. With less repair, lossy links would lose keyframes.
+#[test]
+fn viewers_keep_their_repair_while_an_egress_limit_takes_only_higher_renditions() {
+    let text = "name = 'limit'\nseed = 1\nduration_s = 14
+        cluster = { relay_count = 1, roster_count = 1, max_egress_mbps_per_relay = 16 }
+        media.m = { audio_kbps = 32, renditions = [{ kbps = 100 }, { kbps = 450 }, { kbps = 1200 }] }
+        link.server = { rtt_ms = 20 }\nlink.l = { loss_percent = 20, mean_burst_length = 3, rtt_ms = 80, jitter_ms = 10 }
+        network = { backbone = 'server', publisher = 'server', clients = { l = 1 } }
+        broadcast = [{ name = 'b', media = 'm', viewer_count = 16, ramp_s = 2 }]
+        [expect]\n'viewers.all.frozen_percent' = { max = 1.5 }\n'viewers.rendition_percent.2' = { min = 80 }";
+    assert_sweep_passes(text, &FaultConfig::default());
+}
+
 #[test]
 #[should_panic(expected = "P5 is missed in part")]
 fn a_relay_failure_at_a_datagram_limit_causes_no_collapse() {

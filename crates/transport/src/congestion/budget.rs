@@ -96,6 +96,8 @@ pub struct EgressBudget {
     is_congested: bool,
     /// Whether `learned_rate` causes that, rather than the configured limit.
     is_learned_rate_reached: bool,
+    /// Whether the budget is short of the lowest video. Until then, higher renditions give way before any repair does.
+    is_exhausted: bool,
     /// The share of the granted rate that the links of all endpoints of `limit` need without video.
     base_share: f64,
     /// The owner's limit of the batched links' video.
@@ -124,6 +126,7 @@ impl EgressBudget {
             recovery_end: Instant::ZERO,
             is_congested: false,
             is_learned_rate_reached: false,
+            is_exhausted: false,
             base_share: 0.0,
             video_limit: None,
             viewer_rates: ViewerRates::default(),
@@ -197,7 +200,7 @@ impl EgressBudget {
 
     /// Returns whether every link should send as few datagrams and as little redundancy as it can.
     pub fn is_overloaded(&self, now: Instant) -> bool {
-        self.is_congested || now < self.overload_end
+        self.is_exhausted || self.is_learned_rate_reached || now < self.overload_end
     }
 
     /// Returns whether the links of viewers of other zones should.
@@ -316,6 +319,7 @@ impl EgressBudget {
         let rate = self.learned_rate.min(available_rate.unwrap_or(f64::INFINITY));
         self.is_congested = total_rate > rate;
         self.is_learned_rate_reached = self.is_congested && rate == self.learned_rate;
+        self.is_exhausted = base_rate + priority_rate + step_rates[0] > rate;
 
         let mut video_rate = rate - base_rate;
         for request in requests[..viewer_start].chunks_mut(1) {
