@@ -99,7 +99,8 @@ pub enum Message {
     StatusRequest { sample_time: UnixTime },
     /// The answer to a status request.
     Status { status: Box<RelayStatus>, viewers: ViewerSample },
-    /// A viewer that changes relays states the bytes per second that its previous link carried at least.
+    /// A viewer that changes relays states the bytes per second that its previous link carried at least. A call's party
+    /// states those at which all of its peer's media arrives, or 0 once that ends.
     ReceiveRate(u32),
     /// A viewer's hello on its way to the publisher. The answer is a `Reply`.
     Join(JoinMessage),

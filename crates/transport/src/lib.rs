@@ -18,7 +18,7 @@ mod resumption;
 mod tap;
 
 pub use config::{EndpointConfig, LinkConfig, TRAFFIC_CLASS_COUNT};
-pub use congestion::{EgressDemands, MediaDemand, SendPolicy, VideoLimit, ViewerRates};
+pub use congestion::{EgressDemands, MAX_NARROW_RATE, MediaDemand, SendPolicy, VideoLimit, ViewerRates};
 pub use endpoint::{Endpoint, Event, LinkId};
 pub use features::Features;
 pub use flow::{Batch, BatchShape, Flow};

@@ -5,6 +5,7 @@
 
 mod audio_budget;
 mod caller;
+mod carried_rate;
 mod event;
 mod host_network;
 mod listener;
@@ -477,6 +478,7 @@ impl CallNode {
             self.sender.update_bundle_interval(&self.connection);
             self.report_bitrate(now.instant);
             self.session.set_max_transfer_rate(self.sender.get_spare_rate(&self.connection));
+            self.paths.report_carried_rate(now.instant, &mut self.connection);
             self.probe_standby(now.instant);
             if self.sender.follow_refusal(now.instant) {
                 self.events.push_back(CallEvent::KeyframeRequested);

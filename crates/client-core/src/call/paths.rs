@@ -8,10 +8,11 @@ use std::time::Duration;
 use blindrelay_e2ee::{CallSession, KEEP_ALIVE_INTERVAL, PathProposal};
 use blindrelay_proto::timeouts::{FAST_PING_DELAY, MAX_ROUND_TRIP, MAX_SEND_INTERVAL, PING_INTERVAL};
 use blindrelay_proto::{ExchangeKey, Instant, ManifestHash, Route};
-use blindrelay_session::FailoverReason;
-use blindrelay_session::message::Presence;
+use blindrelay_session::message::{Message, Presence};
+use blindrelay_session::{FailoverReason, MessageEndpoint};
 use blindrelay_transport::LinkId;
 
+use super::carried_rate::CarriedRate;
 use super::loss_monitor::LossMonitor;
 use super::standby_probe::StandbyProbe;
 use crate::relay_connection::RelayConnection;
@@ -61,6 +62,9 @@ pub struct Path {
     suspicion_end: Instant,
     /// When the path last delivered a bundle that the peer has not sealed.
     last_invalid_bundle: Option<Instant>,
+    /// Whether the latest rate that the relay was told is not 0.
+    has_carried_rate: bool,
+    pub has_delivered_bundle: bool,
 }
 
 impl Path {
@@ -97,6 +101,7 @@ pub struct PathSet {
     search_end: Instant,
     next_ping: Instant,
     pub loss_monitor: LossMonitor,
+    pub carried_rate: CarriedRate,
     pub standby_probe: StandbyProbe,
 }
 
@@ -115,6 +120,8 @@ impl PathSet {
             failure_count: 0,
             suspicion_end: Instant::ZERO,
             last_invalid_bundle: None,
+            has_carried_rate: false,
+            has_delivered_bundle: false,
         });
     }
 
@@ -152,6 +159,19 @@ impl PathSet {
         self.loss_monitor = LossMonitor::default();
         self.standby_probe = StandbyProbe::default();
         connection.selector.pin(None);
+    }
+
+    /// Tells each standby whose link may have met a limit when all of the peer's video begins and ceases to arrive. Its
+    /// feed may start before a move is known here.
+    pub fn report_carried_rate(&mut self, now: Instant, connection: &mut RelayConnection) {
+        let rate = self.carried_rate.update_rate(now);
+        for path in self.paths.iter_mut().filter(|path| path.has_carried_rate != (rate > 0)) {
+            let is_narrow = || connection.endpoint.get_status(path.link).is_some_and(|status| status.is_peer_narrow);
+            if rate == 0 || (Some(path.link) != self.current && (path.has_delivered_bundle || is_narrow())) {
+                path.has_carried_rate = rate > 0;
+                connection.endpoint.send(path.link, &Message::ReceiveRate(rate));
+            }
+        }
     }
 
     pub fn forget_bridges(&mut self) {

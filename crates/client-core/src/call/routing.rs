@@ -34,7 +34,7 @@ impl CallNode {
                     // The session counts a bad bundle. An honest relay can deliver one that is stale or of another session.
                     let result = self.session.handle_bundle(now, bytes);
                     if let Some(path) = self.paths.get_mut(link) {
-                        path.last_arrival = now.instant;
+                        (path.last_arrival, path.has_delivered_bundle) = (now.instant, true);
                         if matches!(result, Err(BundleError::BadSignature | BundleError::Malformed)) {
                             path.record_invalid_bundle(now.instant);
                         }
@@ -285,7 +285,7 @@ impl CallNode {
         let can_send_early = self.sender.has_had_link() && !self.sender.is_move_planned(now.instant);
         let early_link = self.paths.get_current().filter(|_| can_send_early).map(|path| path.link);
         let media_link = link.or(early_link).filter(|_| !is_suspended);
-        self.sender.set_link(now.instant, media_link, self.last_frame, &self.session, &self.connection);
+        self.sender.set_link(now.instant, media_link, self.last_frame, &self.session, &mut self.connection);
         if let Some(address) = self.connection.get_address(link).filter(|address| self.relay != Some(*address)) {
             self.relay = Some(address);
             self.session.record_path_change();

@@ -106,6 +106,7 @@ impl CallNode {
             e2ee::CallEvent::Frame(frame) => {
                 self.last_frame = now.instant;
                 self.paths.loss_monitor.record_frame();
+                self.paths.carried_rate.record_frame(frame.frame.payload.len());
                 if frame.frame.track == Track::Video {
                     self.handle_picture(now, frame.frame.is_keyframe);
                 }
@@ -113,6 +114,7 @@ impl CallNode {
             }
             e2ee::CallEvent::Gap { frame_count } => {
                 self.paths.loss_monitor.record_gap(now.instant, frame_count);
+                self.paths.carried_rate.record_gap(now.instant);
                 self.has_gap = true;
                 CallEvent::Gap { frame_count }
             }

@@ -1,6 +1,6 @@
 //! The pairs of links whose media a line exchanges.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use blindrelay_proto::time::find_earliest;
@@ -87,8 +87,10 @@ impl Direction {
     }
 
     /// Starts the feed anew, with a probe before the video if the link did not carry that last time, or is narrow.
-    fn start_feed(&mut self, now: Instant, endpoint: &Endpoint) {
+    /// The `carried_rate` that the receiver has stated overrides both.
+    fn start_feed(&mut self, now: Instant, carried_rate: u32, endpoint: &mut Endpoint) {
         self.last_status = None;
+        endpoint.discard_limits(self.receiver, carried_rate.into());
         match endpoint
             .get_status(self.receiver)
             .is_some_and(|status| status.is_congested || status.narrow_rate.is_some())
@@ -106,6 +108,8 @@ pub struct Bridges {
     early_bundles: VecDeque<EarlyBundle>,
     /// The source of the latest transit that has ended, and until when none of its bundles is held.
     replaying_source: Option<(LinkId, Instant)>,
+    /// The bytes per second at which each party gets all of its peer's media, if that is not 0.
+    carried_rates: BTreeMap<LinkId, u32>,
 }
 
 impl Bridges {
@@ -182,6 +186,14 @@ impl Bridges {
         }
     }
 
+    /// Records the `rate` at which the party at `link` gets all of its peer's media through any relay, or 0.
+    pub fn set_carried_rate(&mut self, link: LinkId, rate: u32) {
+        match rate {
+            0 => self.carried_rates.remove(&link),
+            _ => self.carried_rates.insert(link, rate),
+        };
+    }
+
     /// Records a keyframe request of the relay at `link`, for the party whose media it gets.
     pub fn record_keyframe_request(&mut self, link: LinkId) {
         if let Some(direction) = self.directions.iter_mut().find(|direction| direction.receiver == link) {
@@ -219,7 +231,7 @@ impl Bridges {
 
     /// Forwards the bundle `bytes` from `link` at once. Returns when [`advance`](Self::advance) must continue with it.
     pub fn handle_bundle(&mut self, context: &mut Context<'_>, link: LinkId, bytes: &Bytes) -> Option<Instant> {
-        let Some(direction) = self.find_direction(link) else {
+        let Some(direction) = self.directions.iter_mut().find(|direction| direction.sender == link) else {
             self.hold_bundle(context, link, bytes);
             return None;
         };
@@ -228,7 +240,8 @@ impl Bridges {
         context.call_load.record_bundle();
         if direction.last_bundle.replace(now).is_none_or(|time| now >= time + PAUSE_DURATION) {
             direction.feed_start = now;
-            direction.start_feed(now, context.endpoint);
+            let carried_rate = self.carried_rates.get(&direction.receiver).copied().unwrap_or(0);
+            direction.start_feed(now, carried_rate, context.endpoint);
         }
         direction.fanout.append(now, bytes.clone(), &bundle, None);
         let is_adaptive = context.endpoint.get_status(link).is_some_and(|status| status.receives_adaptive_media);

@@ -141,6 +141,7 @@ impl Line {
         self.reporters.retain(|reporter| *reporter != link);
         self.sources.retain(|source| source.link != link);
         self.bridges.remove(context, link);
+        self.bridges.set_carried_rate(link, 0);
         self.update_presence(context);
     }
 
@@ -203,6 +204,9 @@ impl Line {
             }
             (PeerRole::Transit | PeerRole::Parent, Message::KeyframeRequest) => {
                 self.bridges.record_keyframe_request(link)
+            }
+            (PeerRole::Source | PeerRole::Reporter, Message::ReceiveRate(rate)) => {
+                self.bridges.set_carried_rate(link, rate)
             }
             (PeerRole::Parent, message) => {
                 if let Some(transit) = &mut self.transit {

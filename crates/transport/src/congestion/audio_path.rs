@@ -71,6 +71,12 @@ impl AudioPath {
         is_unknown
     }
 
+    /// Takes `rate` as the result of the only train so far.
+    pub fn replace_rate(&mut self, now: Instant, rate: f64) {
+        *self = Self { reported_totals: self.reported_totals, ..Self::default() };
+        self.assume_rate(now, rate);
+    }
+
     /// Returns the UDP payload bytes per second of the bottleneck, once there was a train.
     pub fn get_rate(&self) -> Option<f64> {
         (self.train_length > 0.0).then(|| 1.0 / (self.train_duration_s / self.train_length + MIN_SECONDS_PER_BYTE))

@@ -121,6 +121,10 @@ impl LayerSelector {
         }
     }
 
+    pub fn discard_limits(&mut self) {
+        *self = Self::new(self.wait_phase);
+    }
+
     pub fn start(&mut self, now: Instant, demand: &MediaDemand, layer: usize) {
         *self = Self {
             demand: *demand,

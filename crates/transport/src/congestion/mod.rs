@@ -79,7 +79,7 @@ const DRAIN_SHARE: f64 = 0.6;
 const MIN_DRAINED_DELAY: Duration = Duration::from_millis(300);
 const MIN_AUDIO_RATE: f64 = 2500.0;
 /// A call's path with a lower rate is narrow.
-pub(crate) const MAX_NARROW_RATE: f64 = 20_000.0;
+pub const MAX_NARROW_RATE: f64 = 20_000.0;
 
 /// What the controller allows a link to send.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -290,6 +290,16 @@ impl Controller {
     pub fn apply_rate_hint(&mut self, now: Instant, rate: f64) {
         self.bucket.apply_hint(rate);
         self.hinted_rate = rate;
+        self.update_policy(now);
+    }
+
+    /// Discards the limits that an idle link has met.
+    pub fn discard_limits(&mut self, now: Instant) {
+        self.bucket = BucketFit::new(now);
+        self.layers.discard_limits();
+        self.audio_path.replace_rate(now, self.bucket.rate());
+        (self.audio_rate, self.has_queue) = (None, false);
+        (self.policer, self.shaper, self.overshoot) = Default::default();
         self.update_policy(now);
     }
 

@@ -18,7 +18,7 @@ use slab::Slab;
 pub use self::event::Event;
 use self::event::Output;
 use self::timers::Timers;
-use crate::congestion::{EgressBudget, SendInterval};
+use crate::congestion::{EgressBudget, MAX_NARROW_RATE, SendInterval};
 use crate::flow::{Flow, ReceiveLimits, Urgency};
 use crate::handshake::{Initiator, Responder};
 use crate::link::{Link, LinkStatus};
@@ -235,6 +235,17 @@ impl Endpoint {
     pub fn set_ping_delay(&mut self, link: LinkId, delay: Duration) {
         if let Some(link) = self.get_link_mut(link) {
             link.set_ping_delay(delay);
+        }
+    }
+
+    /// Makes a call's idle `link` start like a new one if it has met a limit below `rate`, which another link between the
+    /// same party and a relay has carried since. A `rate` that fits a narrow link has no effect.
+    pub fn discard_limits(&mut self, link: LinkId, rate: f64) {
+        let now = self.output.now;
+        let Some(link) = self.get_link_mut(link).filter(|_| rate > MAX_NARROW_RATE) else { return };
+        let status = link.get_status();
+        if status.is_congested || status.get_media_rate() < rate {
+            link.controller.discard_limits(now);
         }
     }
 

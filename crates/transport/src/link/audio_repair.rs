@@ -75,7 +75,7 @@ pub struct AudioRepair {
     pub has_outage: bool,
     /// What the peer has stated.
     pub has_loss_runs: bool,
-    is_peer_narrow: bool,
+    pub(super) is_peer_narrow: bool,
 }
 
 #[derive(Default)]

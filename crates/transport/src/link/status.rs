@@ -68,6 +68,8 @@ pub struct LinkStatus {
     pub is_rate_measured: bool,
     /// The UDP payload bytes per second of a call's path towards the peer, if trains have shown that it has little room beside audio.
     pub narrow_rate: Option<f64>,
+    /// Whether the peer states that its own direction is narrow.
+    pub is_peer_narrow: bool,
     /// The highest layer that the link may send.
     pub max_layer: usize,
     /// Whether the link's controller or the endpoint's budget has lowered `max_layer` below the highest on offer.
@@ -132,6 +134,7 @@ impl Link {
             rate: controller.policy().pacing_rate,
             is_rate_measured: controller.is_rate_measured(),
             narrow_rate: self.get_narrow_call_rate(),
+            is_peer_narrow: self.media.audio.is_peer_narrow,
             max_layer: controller.policy().max_layer,
             is_congested: controller.is_congested(),
             is_path_overloaded: self.is_overloaded(),
