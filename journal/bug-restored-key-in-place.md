@@ -13,3 +13,4 @@ A key that an earlier release marked is replaced at its next start. A key that c
 attribute `user.blindrelay.used`. If its file system has no such attributes either, the fault remains, and the node logs a warning.
 
 **Tests.** `unused_backup_that_overwrites_the_key_does_not_serve` and `unused_backup_that_overwrites_a_mounted_key_does_not_serve`.
+The expected failure `unused_backup_that_overwrites_a_mounted_key_without_attributes_does_not_serve` shows what remains.

@@ -1,4 +1,4 @@
-# A standby that once seemed narrow costs a move its video (open)
+# A standby that once seemed narrow costs a move its video
 
 The rolling restart of real relays, which a model that tested calls wrote, still [lost frames](random-misses.md#a-rolling-restart) in 0.4.0.
 
@@ -14,6 +14,17 @@ early, and the later move met the stale congestion of the first link: 4 of 4 see
 
 **Rejected without a trial.** Requiring that both directions seem narrow. One stall can spread the trains of both.
 
-**To try.** The relay cannot tell whether the bottleneck was the party's own link, and the party can. It could tell the new relay whether its last path carried the video, in place of both guesses.
+**Fix.** The relay cannot tell whether the bottleneck was the party's own link, and the party can. Once 2 s of the peer's media have arrived without a gap, at more than a narrow
+link's rate, the party sends that rate in `ReceiveRate` to each standby that calls its link narrow or has carried media, and 0 at the next gap. A relay that starts a feed discards the idle link's limits if they are below that rate.
+The party does the same for its own direction in a planned move, if its last feed was complete.
 
-**Tests.** The expected failures `move_keeps_the_video_after_the_standby_was_briefly_slow` and `move_keeps_the_video_at_a_relay_that_the_call_has_left_for_congestion`.
+| Option | Why it lost |
+| --- | --- |
+| Stating the rate with the move | The party that follows learns of the move after the relay has started its feed |
+| Stating it to every relay | Every video call sent messages that almost none needs |
+| Discarding the limits when the message arrives | A new link's slow trains can follow it |
+
+**Cost.** One message of a few bytes to each such relay when complete video begins or ends, so at most two in 2 s. A relay that is itself narrow is now tried with video
+again at a forced move, as an unused standby is. The link between two relays of a transit keeps its limits, and so does a party's own direction in a failover.
+
+**Tests.** `move_keeps_the_video_after_the_standby_was_briefly_slow`, `move_keeps_the_video_at_a_relay_that_the_call_has_left_for_congestion` and `move_keeps_the_video_of_a_source_whose_uplink_was_briefly_slow`.

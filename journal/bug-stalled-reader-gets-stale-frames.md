@@ -18,4 +18,4 @@ Expiry was once rejected because a slow disk would lose parts of a recording. So
 
 **What remains.** The reader later gets what the pipe took in the first 0.1 s of the stall, and the frames that were fresh when the command was stopped. A socket's unread bytes are unknown, so its buffer fills first.
 
-Test: `live_audio_expires_while_the_reader_stalls_and_data_waits`.
+Test: `live_audio_expires_while_the_reader_stalls_and_data_waits`. The expected failure `reader_that_stalls_beyond_the_window_gets_no_audio_from_before` shows what remains.

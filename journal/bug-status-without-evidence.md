@@ -16,3 +16,5 @@ The probes belong to the process and not to `DistributorNode`, so the simulator'
 `distributor_without_a_publisher_is_stalled_while_it_reaches_no_roster_or_no_relay`.
 
 **Open.** A model that tested the fix created a channel after a recovered loss. It has no record of a recovery either, so a monitor reports it (`monitor_does_not_report_a_channel_from_after_a_data_loss`).
+Letting `channel create` or a first issue write that record would be no fix. An operator whose list was lost with the roster runs the same commands on the same
+files, and there removed tickets do play. Only the operator can tell the two apart, with `sync --record-local-list`.

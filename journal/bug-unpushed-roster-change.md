@@ -17,3 +17,5 @@ nodes are no majority of the new roster, such as from one node to three, still b
 
 **Open.** After a change from one node to three is signed and not pushed, `subscriber remove` in that directory exits with 3, although the old node still serves.
 The expected failure `unpushed_change_from_one_to_three_nodes_blocks_no_removal` shows it.
+No rule of the client can fix it. It hears the same from a restored backup of the former only node while the two new nodes serve and are out of its reach, and its directory cannot know whether the manifest
+was copied to them. A removal that the old node confirmed would then reach no publisher.

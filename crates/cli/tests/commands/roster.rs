@@ -144,7 +144,7 @@ fn assert_restored_key_does_not_serve(cluster: &mut Cluster, backup: &str) {
     node.workspace.write_file("node.key", backup);
     node.start_process("");
     wait_until(|| !node.fetch_path("/health").1.contains("recovering"), String::new);
-    assert_eq!(node.fetch_path("/health").1, "data_loss\n");
+    assert_eq!(node.fetch_path("/health").1, "data_loss\n", "the restored key has hidden the loss");
 }
 
 #[test]
@@ -173,15 +173,30 @@ fn unused_backup_that_overwrites_a_mounted_key_does_not_serve() {
     if is_tool_missing("strace") || !has_attributes {
         return;
     }
-    let backup = workspace.read_file("node.key");
     // A rename onto a mount point fails in this way.
-    let arguments = "-D -o /dev/null -P node.key -P ./node.key -e inject=/^rename:error=EBUSY";
+    restore_key_after_faulty_start(&mut cluster, "-e inject=/^rename:error=EBUSY");
+}
+
+/// An open bug: journal/bug-restored-key-in-place.md.
+#[test]
+#[should_panic(expected = "the restored key has hidden the loss")]
+fn unused_backup_that_overwrites_a_mounted_key_without_attributes_does_not_serve() {
+    assert!(!is_tool_missing("strace"), "not tested without strace: the restored key has hidden the loss");
+    let faults = "-e inject=/^rename:error=EBUSY -e inject=/setxattr:error=EOPNOTSUPP";
+    restore_key_after_faulty_start(&mut Cluster::create(1, 1), faults);
+}
+
+/// Starts the node under strace, which injects `faults` into the calls on its key, and then restores that key.
+fn restore_key_after_faulty_start(cluster: &mut Cluster, faults: &str) {
+    let workspace = &cluster.roster[0].workspace;
+    let backup = workspace.read_file("node.key");
+    let arguments = &format!("-D -o /dev/null -P node.key -P ./node.key {faults}");
     let inode = workspace.get_path("node.key").metadata().unwrap().ino();
     let mut command = workspace.create_command("strace", arguments);
     Process::spawn(command.arg("-P").arg(workspace.get_path("node.key")).args([BINARY, "roster"]))
         .wait_for_stderr("the state changed");
     assert_eq!(workspace.get_path("node.key").metadata().unwrap().ino(), inode);
-    assert_restored_key_does_not_serve(&mut cluster, &backup);
+    assert_restored_key_does_not_serve(cluster, &backup);
 }
 
 #[test]

@@ -30,3 +30,24 @@ fn live_audio_expires_while_the_reader_stalls_and_data_waits() {
     let gap_length: u64 = listener.get_events("gap").iter().map(|event| event["frame_count"].as_u64().unwrap()).sum();
     assert!(gap_length as usize >= expired_count, "{}", listener.get_stderr());
 }
+
+/// An open bug: journal/bug-stalled-reader-gets-stale-frames.md.
+#[test]
+#[should_panic(expected = "the reader has got expired audio")]
+fn reader_that_stalls_beyond_the_window_gets_no_audio_from_before() {
+    let cluster = Cluster::start(1, 1);
+    cluster.run_command("invite create source --output source.invite");
+    let (mut listener, mut reader) = cluster.spawn_with_pipe("call listen --video-kbps 0 --output -", 1);
+    let mut caller = cluster.spawn_process("call dial source.invite --input - --input-mode live");
+    caller.wait_for_state("connected");
+    for _ in 0..100 {
+        caller.write_stdin(b"\x01\0\0\x01a");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    // A call's window is 2 s.
+    std::thread::sleep(Duration::from_secs(3));
+    listener.terminate();
+    let mut output = Vec::new();
+    reader.read_to_end(&mut output).unwrap();
+    assert!(output.is_empty(), "the reader has got expired audio: {} frames", output.len() / 5);
+}
