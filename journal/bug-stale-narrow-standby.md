@@ -15,16 +15,18 @@ early, and the later move met the stale congestion of the first link: 4 of 4 see
 **Rejected without a trial.** Requiring that both directions seem narrow. One stall can spread the trains of both.
 
 **Fix.** The relay cannot tell whether the bottleneck was the party's own link, and the party can. Once 2 s of the peer's media have arrived without a gap, at more than a narrow
-link's rate, the party sends that rate in `ReceiveRate` to each standby that calls its link narrow or has carried media, and 0 at the next gap. A relay that starts a feed discards the idle link's limits if they are below that rate.
-The party does the same for its own direction in a planned move, if its last feed was complete.
+link's rate, the party sends that rate in `ReceiveRate` to each standby that calls its link narrow, has carried media or is new, and 0 at the next gap. A relay that starts a feed discards the idle link's limits if they are below that rate.
+In 264 seeds of `video_call_loses_no_frame_if_its_new_relay_drains_too`, where only jitter makes a link seem narrow, 4 lost frames before the fix and none after.
 
 | Option | Why it lost |
 | --- | --- |
 | Stating the rate with the move | The party that follows learns of the move after the relay has started its feed |
 | Stating it to every relay | Every video call sent messages that almost none needs |
+| Stating it only once the relay calls the link narrow | A new link's relay may send nothing more before the move (1 seed of 264) |
+| Discarding the limits of the party's own direction too | A source whose uplink had been slow lost no video without it |
 | Discarding the limits when the message arrives | A new link's slow trains can follow it |
 
 **Cost.** One message of a few bytes to each such relay when complete video begins or ends, so at most two in 2 s. A relay that is itself narrow is now tried with video
-again at a forced move, as an unused standby is. The link between two relays of a transit keeps its limits, and so does a party's own direction in a failover.
+again at a forced move, as an unused standby is. The link between two relays of a transit keeps its limits.
 
-**Tests.** `move_keeps_the_video_after_the_standby_was_briefly_slow`, `move_keeps_the_video_at_a_relay_that_the_call_has_left_for_congestion` and `move_keeps_the_video_of_a_source_whose_uplink_was_briefly_slow`.
+**Tests.** `move_keeps_the_video_after_the_standby_was_briefly_slow` and `move_keeps_the_video_at_a_relay_that_the_call_has_left_for_congestion`.

@@ -26,6 +26,11 @@ impl CarriedRate {
         *self = Self { window_start: now, ..Self::default() };
     }
 
+    /// Returns the result of the latest [`update_rate`](Self::update_rate), or 0 after a gap.
+    pub fn rate(&self) -> u32 {
+        self.rate
+    }
+
     /// Returns the bytes per second of the latest window, or 0 if a frame was missing since or a narrow link carries as much.
     pub fn update_rate(&mut self, now: Instant) -> u32 {
         if now >= self.window_start + WINDOW_DURATION {

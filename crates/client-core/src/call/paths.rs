@@ -65,6 +65,8 @@ pub struct Path {
     /// Whether the latest rate that the relay was told is not 0.
     has_carried_rate: bool,
     pub has_delivered_bundle: bool,
+    /// The call may move to such a path before its relay has sent another packet to state that it seems narrow.
+    is_added_during_video: bool,
 }
 
 impl Path {
@@ -122,6 +124,7 @@ impl PathSet {
             last_invalid_bundle: None,
             has_carried_rate: false,
             has_delivered_bundle: false,
+            is_added_during_video: self.carried_rate.rate() > 0,
         });
     }
 
@@ -167,7 +170,10 @@ impl PathSet {
         let rate = self.carried_rate.update_rate(now);
         for path in self.paths.iter_mut().filter(|path| path.has_carried_rate != (rate > 0)) {
             let is_narrow = || connection.endpoint.get_status(path.link).is_some_and(|status| status.is_peer_narrow);
-            if rate == 0 || (Some(path.link) != self.current && (path.has_delivered_bundle || is_narrow())) {
+            if rate == 0
+                || path.is_added_during_video
+                || (Some(path.link) != self.current && (path.has_delivered_bundle || is_narrow()))
+            {
                 path.has_carried_rate = rate > 0;
                 connection.endpoint.send(path.link, &Message::ReceiveRate(rate));
             }

@@ -223,16 +223,13 @@ impl MediaSender {
         link: Option<LinkId>,
         last_frame: Instant,
         session: &CallSession,
-        connection: &mut RelayConnection,
+        connection: &RelayConnection,
     ) {
         if link == self.link {
             return;
         }
         self.replace_link(link);
         let Some(link) = link else { return };
-        if self.is_move_planned(now) && self.was_complete && self.get_shortfall().is_none() && !self.is_starting(now) {
-            connection.endpoint.discard_limits(link, self.outgoing.fanout.get_offered_rate());
-        }
         let is_peer_idle = now >= last_frame + MAX_FRESH_DURATION;
         let receipt_interval = if is_peer_idle { KEEP_ALIVE_INTERVAL } else { Duration::ZERO };
         // If a party's own link is the bottleneck, video on the new path would overflow it and delay the audio.

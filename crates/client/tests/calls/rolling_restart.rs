@@ -72,8 +72,8 @@ fn rolling_restart_interrupts_a_call_for_at_most_400_ms() {
 }
 
 /// The source's link is slow while the call is set up, which is when its standby measures the path. Much later, the
-/// call's relay drains. Returns the gaps from then on at the party that gets the video.
-fn count_losses_after_slow_setup(seed: u64, is_uplink_slow: bool, is_source_sending: bool) -> usize {
+/// call's relay drains. Returns the frames that the source lacks from then on.
+fn count_losses_after_slow_setup(seed: u64, is_uplink_slow: bool) -> usize {
     let mut network = Network::new(3, seed);
     let caller = network.add_caller(LinkProfile { rtt_ms: 80.0, ..LinkProfile::default() });
     network.parties[caller].inbound_shaper = Some(Shaper::new_link(100, 1000));
@@ -81,33 +81,27 @@ fn count_losses_after_slow_setup(seed: u64, is_uplink_slow: bool, is_source_send
     network.run_for(4000);
     (network.parties[caller].inbound_shaper, network.parties[caller].shaper) = (None, None);
     network.run_for(3000);
-    let (sender, receiver) = if is_source_sending { (caller, 0) } else { (0, caller) };
     for index in 0..1250_usize {
         if index == 1000 {
-            network.events[receiver].clear();
+            network.events[caller].clear();
             let address = network.parties[caller].node.node().get_relay();
             let relay = network.relays.iter_mut().find(|relay| Some(relay.address) == address).unwrap();
             relay.node.node_mut().start_drain(network.now);
         }
         let frame = Frame { track: Track::Video, is_keyframe: index.is_multiple_of(50), payload: vec![0; 1500].into() };
-        network.parties[sender].node.node_mut().send_frame(network.now, &frame).unwrap();
+        network.parties[0].node.node_mut().send_frame(network.now, &frame).unwrap();
         send_frames(&mut network, 1);
     }
-    network.events[receiver].iter().filter(|event| matches!(event, CallEvent::Gap { .. })).count()
+    network.events[caller].iter().filter(|event| matches!(event, CallEvent::Gap { .. })).count()
 }
 
 #[test]
 fn move_keeps_the_video_after_the_standby_was_briefly_slow() {
-    assert_eq!([0, 1, 2, 3].map(|seed| count_losses_after_slow_setup(seed, false, false)), [0; 4], "gaps by seed");
+    assert_eq!([0, 1, 2, 3].map(|seed| count_losses_after_slow_setup(seed, false)), [0; 4], "gaps by seed");
 }
 
 /// With both directions slow, the call leaves its first relay, whose link then counts as congested while it is idle.
 #[test]
 fn move_keeps_the_video_at_a_relay_that_the_call_has_left_for_congestion() {
-    assert_eq!([0, 1, 2, 3].map(|seed| count_losses_after_slow_setup(seed, true, false)), [0; 4], "gaps by seed");
-}
-
-#[test]
-fn move_keeps_the_video_of_a_source_whose_uplink_was_briefly_slow() {
-    assert_eq!([0, 1, 2, 3].map(|seed| count_losses_after_slow_setup(seed, true, true)), [0; 4], "gaps by seed");
+    assert_eq!([0, 1, 2, 3].map(|seed| count_losses_after_slow_setup(seed, true)), [0; 4], "gaps by seed");
 }

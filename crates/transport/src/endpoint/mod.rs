@@ -238,8 +238,8 @@ impl Endpoint {
         }
     }
 
-    /// Makes a call's idle `link` start like a new one if it has met a limit below `rate`, which another link between the
-    /// same party and a relay has carried since. A `rate` that fits a narrow link has no effect.
+    /// Makes a call's idle `link` start like a new one if it has met a limit below `rate`, which the peer gets
+    /// through another relay. A `rate` that fits a narrow link has no effect.
     pub fn discard_limits(&mut self, link: LinkId, rate: f64) {
         let now = self.output.now;
         let Some(link) = self.get_link_mut(link).filter(|_| rate > MAX_NARROW_RATE) else { return };
