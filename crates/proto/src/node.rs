@@ -12,6 +12,8 @@ pub const MAX_SEGMENT_COUNT: usize = 64;
 const MAX_TRANSMIT_LENGTH: usize = 65_507;
 /// An outbox reports that it is full at this size, so that its buffer stays in the CPU cache.
 const FULL_LENGTH: usize = 192 * 1024;
+/// It also does with this many transmits. Each costs as much as 10 kB, so short ones would keep the driver from receiving.
+const FULL_TRANSMIT_COUNT: usize = 64;
 
 /// A state machine behind one UDP socket. It reads no clock and does no I/O.
 ///
@@ -140,7 +142,7 @@ impl Outbox {
 
     /// Returns whether the driver should send the contents before more is appended.
     pub fn is_full(&self) -> bool {
-        self.length >= FULL_LENGTH
+        self.length >= FULL_LENGTH || self.entries.len() >= FULL_TRANSMIT_COUNT
     }
 
     /// Removes all datagrams and keeps the storage.

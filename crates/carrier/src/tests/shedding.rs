@@ -152,6 +152,20 @@ fn busy_server_acknowledges_a_short_packet_within_the_announced_delay() {
 }
 
 #[test]
+fn busy_server_acknowledges_the_packet_of_an_idle_session_with_its_answer_or_within_150_ms() {
+    let mut network = Network::<Client>::establish(0);
+    add_sessions(&mut network);
+    network.run_for(Duration::from_secs(1));
+    network.send_count = 0;
+    network.client.send_datagram(network.now, &[7; 100], &mut network.outbox);
+    let send_counts = [100, 51].map(|duration_ms| {
+        network.run_for(ONE_WAY_DELAY / 2 + Duration::from_millis(duration_ms));
+        network.send_count
+    });
+    assert_eq!(send_counts, [0, 1]);
+}
+
+#[test]
 fn busy_server_acknowledges_a_sender_in_time() {
     for length in [100, 1150] {
         let mut network = Network::<QuinnClient>::establish(0);

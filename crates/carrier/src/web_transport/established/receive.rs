@@ -15,7 +15,7 @@ use crate::web_transport::http::{SESSION_STREAM_ID, SESSION_STREAM_INDEX};
 
 /// A client repeats each range until it knows that the server has seen it. Beyond this many the server says so.
 const MAX_QUIET_RANGE_COUNT: u64 = 4;
-/// Acknowledgements are deferred only within this time after a datagram, so that another one is likely to follow.
+/// Within this time after a datagram, another one is likely to follow and to carry a deferred acknowledgement.
 const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(500);
 /// The most reliable frames that wait for an acknowledgement, in bytes.
 const MAX_RELIABLE_LENGTH: usize = 512;
@@ -111,8 +111,15 @@ impl Established {
             self.write_packet(source, &[&summary.responses], if is_padded { MIN_MTU } else { 0 }, outbox);
         }
         if summary.is_ack_eliciting {
-            let may_defer = *defers_acks && !summary.is_urgent && now < self.last_sent + MAX_BATCH_INTERVAL;
-            self.acks.record_packet(now, packet_length, summary.is_urgent || number != expected_number, may_defer);
+            let (may_defer, expects_batch) =
+                (*defers_acks && !summary.is_urgent, now < self.last_sent + MAX_BATCH_INTERVAL);
+            self.acks.record_packet(
+                now,
+                packet_length,
+                summary.is_urgent || number != expected_number,
+                may_defer,
+                expects_batch,
+            );
         }
         self.release_held_datagrams(outbox);
         if self.reliable.frames.len() <= MAX_RELIABLE_LENGTH { Ok(true) } else { Err(ErrorCode::ConnectionIdLimit) }
