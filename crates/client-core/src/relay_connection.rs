@@ -217,6 +217,7 @@ impl RelayConnection {
         let last_received = statuses.map(|status| status.last_received).max();
         self.last_served = self.last_served.max(last_received).or(Some(now));
         self.selector.advance(now, &mut self.endpoint);
+        self.send_spare_hello();
         // Relays admit publishers and reporters at any load.
         if let (Some(link), Admission::Ticket(_) | Admission::Pass(_)) =
             (self.welcomed_links.last(), &self.membership.admission)
@@ -227,6 +228,22 @@ impl RelayConnection {
         if let Some(time) = self.selector.get_refusal_time().filter(is_new) {
             self.last_refusal = Some((RelayFault::Full, time));
         }
+    }
+
+    /// Lets the relay of a new spare link check the signatures ahead of a failover. An enrolled relay learns the ticket only
+    /// if it serves the viewer.
+    fn send_spare_hello(&mut self) {
+        let Some((link, key)) = self.selector.take_new_spare() else { return };
+        if self.trust.manifest().is_some_and(|manifest| manifest.relays.iter().any(|relay| relay.contact.key == key))
+            && let Some(hello) = self.create_hello(link)
+        {
+            self.endpoint.send(link, &Message::SpareHello(Box::new(hello)));
+        }
+    }
+
+    fn create_hello(&self, link: LinkId) -> Option<Hello> {
+        let Membership { stream, admission, identity, .. } = &self.membership;
+        Hello::create(&self.endpoint, link, *stream, &self.trust, admission.clone(), identity)
     }
 
     /// Sends the request for chunks that is due, and returns whether a download has changed the manifests.
@@ -266,11 +283,8 @@ impl RelayConnection {
         loop {
             match self.selector.poll_event() {
                 Some(SelectorEvent::Activated(link)) => {
-                    let Membership { stream, admission, identity, profile } = &self.membership;
-                    self.endpoint.set_link_config(link, profile.get_config());
-                    if let Some(hello) =
-                        Hello::create(&self.endpoint, link, *stream, &self.trust, admission.clone(), identity)
-                    {
+                    self.endpoint.set_link_config(link, self.membership.profile.get_config());
+                    if let Some(hello) = self.create_hello(link) {
                         let resumption = self.selector.create_resumption_proof(link, &self.endpoint);
                         let hello = Hello { resumption, viewer_id: self.viewer_id, ..hello };
                         self.endpoint.send(link, &Message::Hello(Box::new(hello)));

@@ -28,6 +28,8 @@ pub const FAST_PING_DELAY: Duration = Duration::from_millis(BUNDLE_INTERVAL_MS *
 pub const SLOW_PING_DELAY: Duration = Duration::from_millis(MAX_SEND_INTERVAL_MS + BUNDLE_INTERVAL_MS / 2);
 /// The same on a call's bridged standby link, while the current link is heard.
 pub const STANDBY_PING_DELAY: Duration = Duration::from_millis(1500);
+/// The same on the spare link of a viewer near its relay. It leaves a viewer's idle timeout 2 s for the answer to a hello.
+pub const SPARE_PING_DELAY: Duration = Duration::from_secs(3);
 /// The longest bundle interval that a publisher grants its ingest relay. Heartbeats are further apart.
 pub const MAX_REQUESTED_BUNDLE_INTERVAL: Duration = Duration::from_millis(HEARTBEAT_INTERVAL_MS - BUNDLE_INTERVAL_MS);
 /// A worker that is still too busy at `MAX_SEND_INTERVAL` lengthens the interval by up to this much.

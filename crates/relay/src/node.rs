@@ -1,5 +1,6 @@
 //! One relay worker: dispatches its peers' messages to the stream of their link.
 
+mod anonymous_links;
 mod bundle_queue;
 mod enrollment;
 mod input_priority;
@@ -21,8 +22,8 @@ use blindrelay_proto::{
     Entropy, ExchangeKey, Identity, Instant, Manifest, ManifestId, Node, Now, Outbox, Signed, StreamId, Trust,
     TrustError, VerifyingKey,
 };
+use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::{Message, Refusal};
-use blindrelay_session::{MessageEndpoint, send_train};
 use blindrelay_transport::{Endpoint, EndpointConfig, Event, Flow, LinkId, RateLimit, Tap};
 use bytes::Bytes;
 
@@ -38,7 +39,6 @@ use crate::manifest::ManifestMessages;
 /// Limits of one worker.
 const MAX_STREAM_COUNT: usize = 16_384;
 const MAX_NON_VIEWER_LINK_COUNT: usize = 32_768;
-const MAX_ANONYMOUS_LINK_COUNT: usize = 4096;
 /// Messages per second from a viewer or source.
 const MAX_CLIENT_MESSAGE_RATE: f64 = 20.0;
 const GRANT_CHECK_INTERVAL: Duration = Duration::from_secs(10);
@@ -136,8 +136,7 @@ pub struct RelayNode {
     capacity: Capacity,
     worker_availability: WorkerAvailability,
     call_load: CallLoad,
-    /// The links that are not admitted yet, and have had their train or are kept open.
-    anonymous_links: BTreeSet<LinkId>,
+    anonymous_links: anonymous_links::AnonymousLinks,
     /// The viewer that was last asked to move.
     last_redirected: LinkId,
     standby_hints: standby_hints::StandbyHints,
@@ -180,7 +179,7 @@ impl RelayNode {
             timers: BTreeSet::new(),
             parent_streams: BTreeMap::new(),
             queued_bundles: Vec::new(),
-            anonymous_links: BTreeSet::new(),
+            anonymous_links: BTreeMap::new(),
             last_redirected: LinkId(u64::MAX),
             standby_hints: Default::default(),
             next_grant_check: now.instant + GRANT_CHECK_INTERVAL,
@@ -313,7 +312,7 @@ impl RelayNode {
                         &mut self.endpoint,
                     ) => {}
                 Event::Message { link, flow, payload } => self.handle_payload(now, link, flow, &payload),
-                Event::Closed { link } if self.anonymous_links.contains(&link) => {
+                Event::Closed { link } if self.anonymous_links.contains_key(&link) => {
                     self.anonymous_links.remove(&link);
                 }
                 Event::Closed { link } if self.peers.contains_key(&link) => self.remove_peer(now, link),
@@ -374,23 +373,9 @@ impl RelayNode {
             });
         }
         match (membership, self.endpoint.decode_message(payload)) {
-            (None, Some(Message::Hello(hello))) => {
-                self.anonymous_links.remove(&link);
-                if let Err(refusal) = self.admit_peer(now, link, &hello) {
-                    self.refuse_link(link, refusal);
-                }
-            }
-            (None, Some(Message::TrainRequest)) if !self.anonymous_links.contains(&link) => {
-                self.anonymous_links.insert(link);
-                send_train(&mut self.endpoint, link);
-            }
-            (None, Some(Message::KeepOpen)) if self.anonymous_links.len() < MAX_ANONYMOUS_LINK_COUNT => {
-                self.anonymous_links.insert(link);
-                self.endpoint.set_authorized_for_small_messages(link);
-            }
             // It may be a message of a later release. A link without a hello still times out.
             (_, None) => {}
-            (None, _) => self.refuse_link(link, TrustError::Unauthorized.into()),
+            (None, Some(message)) => self.handle_anonymous_message(now, link, message),
             (Some(_), Some(Message::ManifestChunkRequest(indexes))) => {
                 for index in indexes.into_iter().take(MAX_REQUESTED_CHUNK_COUNT) {
                     self.endpoint

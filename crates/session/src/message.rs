@@ -159,13 +159,15 @@ pub enum Message {
     SetIsolated(bool),
     /// Like `SourceLost`, to the viewers of a worker that has many. They start their search later.
     CrowdSourceLost,
-    /// The relay with this key, of the sender's zone, runs again. A viewer in a browser opens a standby session to it.
+    /// The relay with this key, of the sender's zone, runs again. A viewer may open its spare link to it.
     StandbyRelay(ExchangeKey),
     /// A standby relay tells a publisher that its parent has left a ping unanswered. The fields are those of the `Subscribe`
     /// that it would send as the ingest relay.
     ParentSilent { incarnation: Incarnation, start: Start, next_generation: u64 },
     /// During an outage of the publisher, a viewer subscribes to the next incarnation before it has that one's header.
     SubscribeNext(RenditionRequest),
+    /// Follows `KeepOpen` on a viewer's spare link. The relay checks the signatures now, and not for the link's `Hello`.
+    SpareHello(Box<Hello>),
 }
 
 /// What a viewer and its relay exchange about a key stream. Its `Announce`, `Reply` and `KeySlice` need no such envelope.

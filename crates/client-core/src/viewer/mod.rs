@@ -371,9 +371,11 @@ impl ViewerNode {
                     self.select_relays(&Bootstrap::default());
                 }
             }
-            Message::StandbyRelay(key) => self
-                .standby_addresses
-                .extend(self.connection.selector.find_local_address(key).filter(|_| self.needs_gateway)),
+            Message::StandbyRelay(key) => {
+                let selector = &mut self.connection.selector;
+                selector.handle_relay_return(now.instant, key);
+                self.standby_addresses.extend(selector.find_local_address(key).filter(|_| self.needs_gateway));
+            }
             Message::Welcome { .. } => {}
             _ => self.connection.endpoint.counters_mut().increment("unexpected_message"),
         }

@@ -14,7 +14,19 @@ use crate::line::Line;
 const MAX_LINK_COUNT_PER_KEY: usize = 16;
 
 impl RelayNode {
-    pub(super) fn admit_peer(&mut self, now: Now, link: LinkId, hello: &Hello) -> Result<(), Refusal> {
+    pub(super) fn verify_hello(&self, now: Now, link: LinkId, hello: &Hello) -> Result<Grant, TrustError> {
+        let binding = self.endpoint.get_channel_binding(link).ok_or(TrustError::Unauthorized)?;
+        Grant::verify(hello, &binding, &self.config.trust, now.wall)
+    }
+
+    /// Admits the sender of `hello`. With a `spare_grant`, it has proved its right on this link before.
+    pub(super) fn admit_peer(
+        &mut self,
+        now: Now,
+        link: LinkId,
+        hello: &Hello,
+        spare_grant: Option<Grant>,
+    ) -> Result<(), Refusal> {
         // `Grant::verify` checks that the peer has this key.
         let holder = match &hello.admission {
             Admission::Ticket(ticket) => Some(ticket.get_unverified().identity.signing),
@@ -26,8 +38,7 @@ impl RelayNode {
         if self.is_excluded(&hello.admission, is_resuming) {
             return Err(Refusal::Full);
         }
-        let binding = self.endpoint.get_channel_binding(link).ok_or(TrustError::Unauthorized)?;
-        let grant = Grant::verify(hello, &binding, &self.config.trust, now.wall)?;
+        let grant = spare_grant.map_or_else(|| self.verify_hello(now, link, hello), Ok)?;
         self.check_enrollment_rules(now, link, &grant, &hello.admission)?;
         let role = grant.role;
         let stream = match role {

@@ -1,8 +1,8 @@
-//! Tells viewers of a relay of the zone that has returned, so that browsers open a standby session to it again.
+//! Tells viewers of a relay of the zone that has returned, so that they open a session and a spare link to it again.
 //!
 //! A page cannot poll a dead relay, because the browser penalizes each failed handshake.
 
-use blindrelay_proto::{ExchangeKey, Reachable};
+use blindrelay_proto::ExchangeKey;
 use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::Message;
 
@@ -21,10 +21,7 @@ impl RelayNode {
     /// Sends the hints of one update in which the worker balances its load.
     pub(super) fn send_standby_hints(&mut self) {
         for key in self.capacity.survey.take_returned_relays() {
-            let mut relays = self.config.trust.iterate_viewer_relays();
-            if relays.any(|relay| relay.contact.key == key && relay.list_gateways().next().is_some()) {
-                self.standby_hints.insert(key, GROUP_COUNT * REPEAT_COUNT);
-            }
+            self.standby_hints.insert(key, GROUP_COUNT * REPEAT_COUNT);
         }
         let survey = &self.capacity.survey;
         self.standby_hints.retain(|key, update_count| *update_count > 0 && survey.has_spare_capacity(key));

@@ -8,6 +8,7 @@ mod keyframe_requests;
 mod limits;
 mod line;
 mod sources;
+mod spare_links;
 
 use std::net::SocketAddr;
 use std::time::Duration;

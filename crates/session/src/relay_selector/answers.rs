@@ -7,7 +7,8 @@ use blindrelay_proto::timeouts::{MAX_ROUND_TRIP, MAX_SEND_INTERVAL};
 use blindrelay_transport::{Endpoint, Event, LinkId};
 
 use super::candidates::{Candidate, Response};
-use super::{ActiveLink, Goal, IDLE_PING_DELAY, LinkState, RelaySelector, SelectorEvent, SelectorRole};
+use super::spare::get_spare_delay;
+use super::{ActiveLink, Goal, LinkState, RelaySelector, SelectorEvent, SelectorRole};
 use crate::link_monitor::{FailoverReason, LinkMonitor, MAX_RTT, MAX_TOLERATED_LOSS};
 use crate::message::{DRAINING_LOAD, FULL_LOAD, Greeting, HIGH_LOAD, Message, MessageEndpoint, Supply};
 use crate::train::TrainMeter;
@@ -41,12 +42,13 @@ pub(super) struct Attempt {
     pub answered_at: Option<Instant>,
     greeting: Greeting,
     state: AttemptState,
+    was_spare: bool,
 }
 
 impl Attempt {
     pub fn new(now: Instant, link: LinkId, candidate: Candidate, rank: usize) -> Self {
         let (greeting, state) = (Greeting::default(), AttemptState::Open);
-        Self { link, candidate, rank, started_at: now, answered_at: None, greeting, state }
+        Self { link, candidate, rank, started_at: now, answered_at: None, greeting, state, was_spare: false }
     }
 
     fn is_open(&self) -> bool {
@@ -140,11 +142,19 @@ impl RelaySelector {
     fn update_attempt(&mut self, now: Instant, index: usize, endpoint: &Endpoint) -> bool {
         let Attempt { link, candidate: Candidate { contact, .. }, rank, .. } = self.attempts[index];
         let is_duplicate = self.has_link_to(now, &contact);
+        let is_spare = matches!(self.attempts[index].state, AttemptState::Spare);
+        if is_spare && !self.may_use_spare() {
+            let is_silent = self.is_spare_silent(now, link, endpoint);
+            if is_silent {
+                self.record_failure(now, contact, false);
+            }
+            return !is_silent && !is_duplicate && rank != usize::MAX;
+        }
         let attempt = &mut self.attempts[index];
         match attempt.state {
-            AttemptState::Spare if self.search.goal != Some(Goal::Replacement) => return !is_duplicate,
             AttemptState::Spare => {
-                *attempt = Attempt { answered_at: Some(now), ..Attempt::new(now, link, attempt.candidate, rank) }
+                let new_attempt = Attempt::new(now, link, attempt.candidate, rank);
+                *attempt = Attempt { answered_at: Some(now), was_spare: true, ..new_attempt }
             }
             AttemptState::Refused(time) => return self.search.goal.is_some() && now < time + MAX_ROUND_TRIP,
             _ => {}
@@ -235,9 +245,10 @@ impl RelaySelector {
             shares_fault: self.shares_fault(&attempt.candidate),
             rank: attempt.rank,
             is_full: load >= FULL_LOAD,
-            // A random share of up to a quarter is added, so that a crowd spreads over similar relays.
+            // A random share of up to a quarter is added, so that a crowd spreads over similar relays. The audience of a
+            // departing relay adds up to half, because all of it sees the same loads.
             load: u64::from(load.max(if compares_loads { 1 } else { HIGH_LOAD }))
-                * (1024 + u64::from(get_random_byte(attempt.link, 2))),
+                * (if self.is_departing() { 512 } else { 1024 } + u64::from(get_random_byte(attempt.link, 2))),
         }
     }
 
@@ -266,13 +277,12 @@ impl RelaySelector {
         if let Some(time) = self.await_older_link(now, index, endpoint) {
             return time;
         }
-        let Attempt { link, candidate, rank, ref mut state, .. } = self.attempts[index];
+        let Attempt { link, candidate, rank, was_spare, ref mut state, .. } = self.attempts[index];
         let Some(status) = endpoint.get_status(link) else { return now + ANSWER_WINDOW };
         match (&*state, required_rate) {
             _ if goal == Goal::Spare => {
-                endpoint.send(link, &Message::KeepOpen);
-                endpoint.set_ping_delay(link, IDLE_PING_DELAY);
                 *state = AttemptState::Spare;
+                self.keep_spare_open(link, candidate.contact.key, endpoint);
                 return now;
             }
             (AttemptState::Measuring(meter), Some(rate)) if now < meter.get_end_time(rate) => {
@@ -307,6 +317,8 @@ impl RelaySelector {
             state,
             monitor,
             is_comparison,
+            was_spare,
+            spare_delay: get_spare_delay(endpoint.get_channel_binding(link)),
             departure: None,
             greeting,
         });

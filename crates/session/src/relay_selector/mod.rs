@@ -13,6 +13,7 @@ mod refusals;
 mod resumption;
 mod role;
 mod rounds;
+mod spare;
 mod verdict;
 
 use std::collections::VecDeque;
@@ -57,7 +58,7 @@ enum Goal {
     Comparison,
     /// The selected relay asks for a move to the relay with the key `target`, if that states less than `max_load`.
     Redirect { target: ExchangeKey, max_load: u32 },
-    /// A distant viewer lacks its spare link.
+    /// A viewer lacks its spare link.
     Spare,
     /// A relay with a rank below `rank_limit` may be available.
     Preference { rank_limit: usize },
@@ -80,6 +81,10 @@ struct ActiveLink {
     monitor: LinkMonitor,
     /// Whether it was activated for a comparison with a degraded link.
     is_comparison: bool,
+    /// Whether it was the spare link, so that no handshake has shown that its relay runs.
+    was_spare: bool,
+    /// How long it must have played before the next spare link.
+    spare_delay: Duration,
     /// Why and since when the link must be replaced although it works.
     departure: Option<(FailoverReason, Instant)>,
     /// The relay's greeting, without the headers that the owner has taken.
@@ -134,6 +139,8 @@ pub struct RelaySelector {
     /// Spaces a viewer's attempts in other zones while the path to them is slow.
     remote_backoff: Backoff,
     redirect: Option<Goal>,
+    /// The spare link and its relay, until the owner has learned of them.
+    new_spare: Option<(LinkId, ExchangeKey)>,
     pinned: Option<LinkId>,
     /// How much further apart than usual the bundles on the pinned link are.
     added_interval: Duration,
@@ -165,6 +172,7 @@ impl RelaySelector {
             comparison_backoff: Backoff::default(),
             remote_backoff: Backoff::default(),
             redirect: None,
+            new_spare: None,
             pinned: None,
             added_interval: Duration::ZERO,
             is_relaxed: false,

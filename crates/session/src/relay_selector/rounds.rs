@@ -78,7 +78,11 @@ impl RelaySelector {
 
     /// Returns whether `attempt` has had the time that a relay needs unless it is dead or its path is congested.
     pub(super) fn is_overdue(&self, now: Instant, attempt: &Attempt) -> bool {
-        attempt.answered_at.unwrap_or(now) >= attempt.started_at + ROUND_INTERVAL * 3 + self.get_base_rtt()
+        attempt.answered_at.unwrap_or(now) >= attempt.started_at + self.get_answer_timeout()
+    }
+
+    fn get_answer_timeout(&self) -> Duration {
+        ROUND_INTERVAL * 3 + self.get_base_rtt()
     }
 
     pub(super) fn get_base_rtt(&self) -> Duration {
@@ -103,10 +107,15 @@ impl RelaySelector {
             attempt.rank == 0
                 && (is_busy || (!self.is_overdue(now, attempt) && self.search.attempt_count < BURST_COUNT))
         };
+        // The hello on a spare link gets as much time as a handshake.
+        let is_spare_awaited = |link: &ActiveLink| {
+            link.was_spare && link.rank == 0 && now < link.monitor.activated_at + self.get_answer_timeout()
+        };
         let is_path_free = self.remote_backoff.is_due(now) && self.open_attempts().all(|attempt| attempt.rank == 0);
         self.open_attempts().filter(|attempt| attempt.rank > 0).count() < self.get_remote_attempt_limit(now)
             && (self.redirect.is_some() || !self.selected_links().any(|link| link.rank == 0 && link.is_sound()))
             && !self.open_attempts().any(is_awaited)
+            && !self.links.iter().any(is_spare_awaited)
             && (is_path_free || !self.has_local_link())
     }
 
@@ -131,6 +140,7 @@ impl RelaySelector {
                     !suspects.iter().any(|it| it.candidate.is_colocated(candidate))
                 }
                 Goal::Preference { .. } => !history.is_suspect(now),
+                Goal::Spare => self.is_spare_candidate(entry),
                 _ => true,
             };
             // If the last working relay is about to leave or serves badly, an absent one may have restarted.
@@ -189,11 +199,14 @@ impl RelaySelector {
             RetryPolicy::Regular
         };
         endpoint.configure_handshake(link, retry_policy, self.is_remote(rank));
-        if let Some(token) = self.resumption_tokens.get_token(candidate.contact.key) {
+        // A spare link is not urgent, so it gets no priority at a busy relay, and leaves the order of later searches alone.
+        let is_spare = self.search.goal == Some(Goal::Spare);
+        if let Some(token) = self.resumption_tokens.get_token(candidate.contact.key).filter(|_| !is_spare) {
             endpoint.set_resumption_token(link, token);
         }
         self.candidates.update_entry(&candidate.contact, |Entry { history, .. }| {
-            (history.last_attempt, history.has_followed_hint) = (Some(now), std::mem::take(&mut history.has_hint));
+            history.last_attempt = history.last_attempt.filter(|_| is_spare).or(Some(now));
+            history.has_followed_hint = std::mem::take(&mut history.has_hint);
         });
         self.search.attempt_count += 1;
         self.attempts.push(Attempt::new(now, link, candidate, rank));

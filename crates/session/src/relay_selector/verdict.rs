@@ -36,13 +36,6 @@ impl RelaySelector {
             (is_degraded && self.comparison_backoff.is_due(now))
                 || (has_trial && (monitor.degradation.is_some() || monitor.has_defect()))
         };
-        // A spare link saves a failover the handshake.
-        let needs_spare = |link: &ActiveLink| {
-            self.is_distant(link, MAX_SEND_INTERVAL)
-                && link.monitor.is_proven()
-                && link.is_sound()
-                && !link.monitor.has_defect()
-        };
         let rank_limit = self.selected_links().map(|link| link.rank).max().unwrap_or(0);
         let goal = if self.selected_links().filter(|link| !link.needs_replacement()).count() < self.get_needed_count() {
             self.redirect = None;
@@ -51,7 +44,7 @@ impl RelaySelector {
             Some(Goal::Comparison)
         } else if self.redirect.is_some() {
             self.redirect
-        } else if !self.has_spare() && self.candidates.relay_count > 1 && self.selected_links().any(needs_spare) {
+        } else if self.needs_spare(now) {
             Some(Goal::Spare)
         } else {
             (rank_limit >= self.link_count).then_some(Goal::Preference { rank_limit })
@@ -66,7 +59,7 @@ impl RelaySelector {
     }
 
     /// Returns whether a viewer's `link` has a round trip of at least `min_rtt`. On an overloaded path, that may be a queue.
-    fn is_distant(&self, link: &ActiveLink, min_rtt: Duration) -> bool {
+    pub(super) fn is_distant(&self, link: &ActiveLink, min_rtt: Duration) -> bool {
         self.is_viewer() && link.monitor.status.base_rtt >= min_rtt && !link.monitor.status.is_path_overloaded
     }
 

@@ -113,11 +113,12 @@ impl Link {
         self.is_narrow_call() || (self.config.is_interactive && self.controller.audio_path().get_rate().is_none())
     }
 
-    /// Returns whether a call's link pings once in a round trip, for one answer: it is narrow, or a standby without loss.
+    /// Returns whether the link pings once in a round trip, for one answer: it is a call's narrow link or standby without
+    /// loss, or a viewer's spare link.
     pub(super) fn saves_pings(&self) -> bool {
         let is_standby = self.config.is_interactive && u128::from(self.ping_delay_ms) >= STANDBY_PING_DELAY.as_millis();
         let loss = self.controller.get_total_loss().max(self.arrivals.get_loss());
-        self.is_narrow_call() || (is_standby && loss < MAX_LOSSLESS_SHARE)
+        self.is_narrow_call() || self.is_spare() || (is_standby && loss < MAX_LOSSLESS_SHARE)
     }
 
     /// Returns the rate of the path towards the peer, if this is a call's link and that is narrow. Only this is stated to

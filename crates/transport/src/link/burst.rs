@@ -181,6 +181,7 @@ impl Link {
     fn may_repeat(&self, flow: Flow) -> bool {
         matches!(flow, Flow::Control | Flow::Media)
             && !self.saves_sends()
+            && !self.is_spare()
             && self.controller.policy().repair_loss > MIN_REPEAT_LOSS
             && !self.is_overloaded()
             && !self.may_be_narrow_call()

@@ -16,7 +16,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use blindrelay_proto::Instant;
-use blindrelay_proto::timeouts::{DELIVERY_TIMEOUT, MAX_PING_ALLOWANCE, SLOW_PING_DELAY};
+use blindrelay_proto::timeouts::{DELIVERY_TIMEOUT, MAX_PING_ALLOWANCE, SLOW_PING_DELAY, SPARE_PING_DELAY};
 use bytes::Bytes;
 
 pub use media::MediaStatus;
@@ -90,6 +90,8 @@ pub(crate) struct Link {
     /// The packets that carry the next feedback.
     feedback_copy_count: u8,
     ping_delay_ms: u16,
+    /// Whether the ping delay has ever been that of a viewer's spare link.
+    was_spare: bool,
     queued_packets: Vec<QueuedPacket>,
     pacer: Pacer,
     media: MediaState,
@@ -148,6 +150,7 @@ impl Link {
             phase: secrets.transcript_hash[0],
             feedback_copy_count: 1,
             ping_delay_ms: SLOW_PING_DELAY.as_millis() as u16,
+            was_spare: false,
             queued_packets: Vec::new(),
             pacer: Pacer::default(),
             media: MediaState::default(),
@@ -235,6 +238,13 @@ impl Link {
 
     pub fn set_ping_delay(&mut self, delay: Duration) {
         self.ping_delay_ms = delay.as_millis().try_into().unwrap_or(u16::MAX);
+        self.was_spare |= delay >= SPARE_PING_DELAY;
+    }
+
+    /// Returns whether this is a spare link that has no media yet. It repeats nothing within a round trip, because a
+    /// whole crowd waits for its relay at once, and each datagram would delay the answers.
+    fn is_spare(&self) -> bool {
+        self.was_spare && !self.media.has_started
     }
 
     pub fn start_close(&mut self, now: Instant) {

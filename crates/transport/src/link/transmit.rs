@@ -158,9 +158,9 @@ impl Link {
         let burst = self.plan_burst(now);
         let is_sending = burst.get_packet_count() > 0;
         let is_report_overdue = is_sending && self.config.is_interactive && self.controller.needs_ping(now);
-        let is_ping_due = self.get_ping_time(is_sending) <= now
-            || (is_report_overdue && now >= self.last_ping + self.get_min_ping_interval());
         let has_control = burst.symbol_counts[Flow::Control as usize] > 0;
+        let is_ping_due = (self.get_ping_time(is_sending) <= now && !(has_control && self.is_spare()))
+            || (is_report_overdue && now >= self.last_ping + self.get_min_ping_interval());
         let is_feedback_due = is_ping_due
             || self.get_feedback_time() <= now + self.get_feedback_lead(is_sending)
             || (is_sending && self.controller.is_audio_call(self.config) && self.receiving_flows.contains(Flow::Media))
