@@ -30,6 +30,8 @@ const VIDEO_UTILIZATION: f64 = 0.88;
 /// The first viewer loses its last rendition only above this one. The measured speed varies by several percent from second
 /// to second, and a viewer that has lost its video waits for a keyframe.
 const WITHHOLDING_UTILIZATION: f64 = 0.96;
+/// Up to this one, the half second of video that a crowd has missed is sent within about a second.
+const CATCH_UP_UTILIZATION: f64 = 0.7;
 /// The least and the most of a thread without spare time that joins get.
 const MIN_JOIN_SHARE: f64 = 0.05;
 const MAX_JOIN_SHARE: f64 = 0.6;
@@ -39,6 +41,8 @@ const MIN_VIDEO_SHARE: f64 = 0.1;
 /// Later batches make viewers stall, ping and search. A utilization cannot exceed 1, so it then counts by this factor.
 const MAX_LATENESS: Duration = Duration::from_millis(600);
 const LATE_FACTOR: f64 = 1.33;
+/// A crowd of resumptions adds up to this much. That ends by itself, and sooner than withheld video would return.
+const CROWD_LATENESS: Duration = Duration::from_millis(500);
 /// The weight of one sample in each mean.
 const SMOOTHING_WEIGHT: f64 = 0.25;
 /// The most viewers that one update sheds.
@@ -92,6 +96,8 @@ pub struct LoadSample {
     pub send_interval: Duration,
     /// The longest wait of a batch.
     pub lateness: Duration,
+    /// Whether a recent crowd of resumptions explains some of that.
+    pub has_crowd_backlog: bool,
     pub has_handshake_backlog: bool,
     pub viewer_rates: ViewerRates,
     /// The used share of the configured egress, and the part of that which is no video.
@@ -103,7 +109,8 @@ pub struct LoadSample {
 
 impl LoadSample {
     fn is_late(&self) -> bool {
-        self.lateness >= MAX_LATENESS && self.send_interval > MAX_SEND_INTERVAL && self.utilization.is_some()
+        let max_lateness = if self.has_crowd_backlog { MAX_LATENESS + CROWD_LATENESS } else { MAX_LATENESS };
+        self.lateness >= max_lateness && self.send_interval > MAX_SEND_INTERVAL && self.utilization.is_some()
     }
 }
 
@@ -120,6 +127,10 @@ pub struct Limits {
     pub video: Option<VideoLimit>,
     /// The time between two handshakes while other work is due.
     pub handshake_interval: Duration,
+    /// The time that a busy thread needs for a join or a resumption.
+    pub join_duration: Duration,
+    /// The viewer count up to which the thread has the time for the video that a crowd has missed.
+    pub catch_up_limit: usize,
     /// The used share of the configured egress, and the highest share that the viewers seek of any resource.
     pub egress_load: f64,
     pub load: f64,
@@ -133,6 +144,8 @@ impl Limits {
         shed_count: 0,
         video: None,
         handshake_interval: Duration::ZERO,
+        join_duration: Duration::ZERO,
+        catch_up_limit: usize::MAX,
         egress_load: 0.0,
         load: 0.0,
     };
@@ -203,11 +216,15 @@ impl AdmissionController {
             let spare_work = speed * VIDEO_UTILIZATION - base_work;
             let max_join_work = (speed - base_work).clamp(speed * MIN_JOIN_SHARE, speed * MAX_JOIN_SHARE);
             limits.handshake_interval = Duration::from_secs_f64(JOIN_WORK / max_join_work);
+            limits.join_duration = Duration::from_secs_f64(JOIN_WORK / speed);
+            let playing_work = viewer_work + sample.viewer_rates.sought_video / viewer_count.max(1.0);
+            limits.catch_up_limit = ((speed * CATCH_UP_UTILIZATION - self.call_work) / playing_work) as usize;
             // Joins displace the higher renditions at once. A short burst is over before the lowest video could restart.
             let join_work = if sample.has_handshake_backlog { max_join_work } else { self.join_work };
             let is_lasting = self.backlog_update_count > MAX_BURST_UPDATE_COUNT;
             let kept_work = if is_lasting { speed * MIN_VIDEO_SHARE } else { f64::INFINITY };
-            let is_overloaded = sample.viewer_rates.withholds_lowest_video || sample.is_late();
+            let is_overloaded =
+                (sample.viewer_rates.withholds_lowest_video && !sample.has_crowd_backlog) || sample.is_late();
             let lowest_work = if is_overloaded { spare_work } else { speed * WITHHOLDING_UTILIZATION - base_work };
             limits.video = Some(VideoLimit {
                 rate: (spare_work - join_work).max(0.0),

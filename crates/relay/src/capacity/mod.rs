@@ -2,6 +2,7 @@
 
 mod balance;
 mod controller;
+mod crowd;
 mod load_meter;
 mod survey;
 #[cfg(test)]
@@ -10,7 +11,7 @@ mod tls_budget;
 
 use std::time::Duration;
 
-use blindrelay_proto::timeouts::MAX_SEND_INTERVAL;
+use blindrelay_proto::timeouts::{MAX_INTERVAL_STRETCH, MAX_ROUND_TRIP, MAX_SEND_INTERVAL};
 use blindrelay_proto::{Entropy, Instant};
 use blindrelay_session::LinkRole;
 use blindrelay_session::message::FULL_LOAD;
@@ -20,12 +21,14 @@ pub use self::balance::Plan;
 use self::balance::{Balancer, WorkerLoad};
 use self::controller::{AdmissionController, LoadSample, OperationRates};
 pub use self::controller::{AdmissionState, Limits};
+use self::crowd::CrowdDetector;
 use self::load_meter::LoadMeter;
 use self::survey::Survey;
 use self::tls_budget::TlsBudget;
 use crate::RelayConfig;
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(250);
+const LONGEST_SEND_INTERVAL: Duration = MAX_SEND_INTERVAL.saturating_add(MAX_INTERVAL_STRETCH);
 
 /// What the worker knows beyond its endpoint and its load meter.
 pub struct PeerLoad {
@@ -39,6 +42,7 @@ pub struct PeerLoad {
 /// Samples a worker's load for its [`AdmissionController`] and its [`Balancer`].
 pub struct Capacity {
     pub load_meter: LoadMeter,
+    pub crowd_detector: CrowdDetector,
     pub survey: Survey,
     /// The viewers of the relay's other workers, which count towards the same configured limit.
     pub sibling_viewer_count: usize,
@@ -57,6 +61,7 @@ impl Capacity {
     pub fn new(now: Instant, entropy: Entropy) -> Self {
         Self {
             load_meter: LoadMeter::default(),
+            crowd_detector: CrowdDetector::default(),
             survey: Survey::new(entropy),
             sibling_viewer_count: 0,
             controller: AdmissionController::default(),
@@ -90,6 +95,22 @@ impl Capacity {
         let lateness = self.load_meter.period.lateness;
         if self.load_meter.is_catching_up(now) || (self.limits.video.is_some() && lateness > MAX_SEND_INTERVAL) {
             endpoint.raise_send_interval(lateness);
+        }
+    }
+
+    /// Records that a viewer resumes at a worker with `viewer_count` others.
+    ///
+    /// A crowd gets the time that the longest send interval saves, and the next batches tell all viewers to ping later.
+    pub fn record_resumption(&mut self, now: Instant, viewer_count: usize, endpoint: &mut Endpoint) {
+        // After a pause, the crowd is the worker's own, whose links recover by themselves.
+        if !self.crowd_detector.record_resumption(now, &self.limits) || self.load_meter.is_catching_up(now) {
+            return;
+        }
+        endpoint.raise_send_interval(LONGEST_SEND_INTERVAL);
+        if !self.crowd_detector.can_catch_up(viewer_count + endpoint.get_waiting_viewer_count())
+            || self.load_meter.period.lateness > LONGEST_SEND_INTERVAL
+        {
+            endpoint.skip_backlogs_until(now + MAX_ROUND_TRIP);
         }
     }
 
@@ -145,6 +166,13 @@ impl Capacity {
         if sample.viewer_rates.withholds_lowest_video {
             endpoint.counters_mut().increment("video_withheld");
         }
+        // Spare time goes to the video of further viewers before it shortens the delay.
+        if limits.video.is_some_and(|limit| {
+            sample.viewer_rates.withholds_lowest_video && limit.lowest_rate < sample.viewer_rates.sought_video
+        }) && !endpoint.is_egress_congested()
+        {
+            endpoint.raise_send_interval(LONGEST_SEND_INTERVAL);
+        }
         endpoint.set_video_limit(now, limits.video);
         self.update_count += 1;
         if !self.is_balancing() {
@@ -185,6 +213,7 @@ impl Capacity {
             },
             send_interval: endpoint.get_send_interval(),
             lateness: period.lateness,
+            has_crowd_backlog: self.crowd_detector.has_backlog(now),
             has_handshake_backlog: endpoint.has_handshake_backlog(now) && !endpoint.can_defer_handshakes(now),
             viewer_rates: endpoint.get_viewer_rates(),
             egress_share: endpoint.get_egress_limit().map_or(0.0, |limit| limited_rate / limit),

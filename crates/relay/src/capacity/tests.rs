@@ -152,3 +152,18 @@ fn time_without_a_cpu_counts_as_busy_unless_it_is_a_single_pause() {
         assert_eq!(((utilization * 100.0).round() as u32, is_catching_up), expected, "pause_ms = {pause_ms}");
     }
 }
+
+#[test]
+fn resumptions_are_a_crowd_only_if_they_take_a_fifth_of_a_busy_thread() {
+    let mut thread = Thread::new(2200);
+    thread.run_updates(40);
+    let find_crowd_start = |limits: &Limits, interval_us: u64| {
+        let mut detector = CrowdDetector::default();
+        let start =
+            (1..2000).find(|index| detector.record_resumption(Instant::from_micros(index * interval_us), limits));
+        start.map(|start| (start, [2700, 2900].map(|viewer_count| detector.can_catch_up(viewer_count))))
+    };
+    assert!(matches!(find_crowd_start(&thread.limits, 100), Some((100..130, [true, false]))));
+    assert_eq!(find_crowd_start(&thread.limits, 10_000), None);
+    assert_eq!(find_crowd_start(&Limits::NONE, 100), None);
+}

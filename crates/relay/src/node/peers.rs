@@ -53,6 +53,8 @@ impl RelayNode {
         // Resuming viewers have their keys, and arrive together.
         if role == PeerRole::Viewer && !is_resuming {
             self.endpoint.set_joining(now.instant, link);
+        } else if role == PeerRole::Viewer {
+            self.capacity.record_resumption(now.instant, self.viewer_count, &mut self.endpoint);
         }
         tracing::debug!(link = link.0, ?role, "admitted a peer");
         self.peers.insert(

@@ -4,7 +4,7 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use blindrelay_proto::Now;
-use blindrelay_proto::timeouts::{MAX_INTERVAL_STRETCH, MAX_ROUND_TRIP, MAX_SEND_INTERVAL};
+use blindrelay_proto::timeouts::{MAX_INTERVAL_STRETCH, MAX_SEND_INTERVAL};
 use blindrelay_session::message::{Admission, Message, Refusal};
 use blindrelay_session::{MessageEndpoint, is_silent};
 use blindrelay_transport::LinkId;
@@ -51,16 +51,9 @@ impl RelayNode {
         if !self.endpoint.has_deferred_handshake() {
             return;
         }
-        // A crowd of resumptions gets its audio first. Their cached video would cost more than their handshakes.
         // After a pause, the crowd is the worker's own, whose links recover by themselves.
         let has_resuming_crowd =
             self.endpoint.has_resuming_crowd() && !self.capacity.load_meter.is_catching_up(now.instant);
-        if has_resuming_crowd
-            && self.endpoint.has_handshake_backlog(now.instant)
-            && self.capacity.load_meter.period.lateness > MAX_TOLERATED_LATENESS
-        {
-            self.endpoint.skip_backlogs_until(now.instant + MAX_ROUND_TRIP);
-        }
         let is_behind = self.small_streams.is_behind()
             || self.small_streams.get_backlog_duration(now.instant) > MAX_INPUT_BACKLOG
             || (self.capacity.load_meter.lateness > MAX_SEND_INTERVAL + MAX_INTERVAL_STRETCH && !has_resuming_crowd);

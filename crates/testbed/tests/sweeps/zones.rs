@@ -38,6 +38,22 @@ fn nine_of_ten_browsers_play_10_s_after_the_restart_of_their_zone() {
     }
 }
 
+/// The viewers take about 80% of the last thread. Its resumptions need no handshake, and it withholds nobody's video.
+#[test]
+fn last_relay_resumes_half_of_a_crowd_within_720_ms() {
+    let text = "name = 'zone'\nseed = 1\nduration_s = 20\ncluster = { relay_count = 2, roster_count = 1 }
+        simulator = { relay_slowdown = 24 }\nmedia.m = { audio_kbps = 32, video_kbps = 1200 }
+        link.s = { loss_percent = 5, rtt_ms = 20 }\nlink.l = { loss_percent = 15, rtt_ms = 60, jitter_ms = 10 }
+        network = { backbone = 's', publisher = 's', clients = { s = 0.4, l = 0.6 }, carriers = { webtransport = 1 } }
+        broadcast = [{ name = 'b', media = 'm', ramp_s = 5, viewer_count = 130 }]
+        event = [{ at_s = 13, action = 'kill', target = 'relay:busiest' }]";
+    for report in simulate_seeds(text, 4) {
+        let viewers = &report.viewers.total;
+        assert!(report.is_passed && viewers.resume_ms.p50.is_some_and(|resume_ms| resume_ms <= 720), "{report}");
+        assert!(report.viewers.timeline[17].delivery.frozen_percent <= Some(1.0), "{report}");
+    }
+}
+
 #[test]
 fn audio_resumes_within_2500_ms_at_the_last_relay_of_a_zone() {
     for report in simulate_seeds(LAST_RELAY, 4) {
