@@ -114,6 +114,22 @@ fn lossy_links_deliver_everything_within_their_bounds() {
     }
 }
 
+/// A new call or incarnation has a new fan-out, while the link still has unacknowledged batches of the previous one.
+#[test]
+fn new_fanout_continues_after_the_link_abandons_the_batches_of_the_previous_one() {
+    for delay_ms in [20, 60, 120, 200] {
+        let profile = create_profile(0.0, 80.0);
+        let mut session = Session::start(profile, delay_ms);
+        session.play(20_000);
+        session.pair.set_profile(LinkProfile { mtu: 1000.0, ..profile });
+        session.play(delay_ms);
+        session.fanout = Fanout::new(StreamId([0; 16]));
+        session.fanout.subscribe(session.pair.now.instant, session.pair.server_link, Start::Recent(0));
+        session.play(3000);
+        assert!(session.play(3000).has_all_bundles(3), "the feed has stopped at delay_ms {delay_ms}");
+    }
+}
+
 #[test]
 fn slow_link_keeps_audio_and_video_returns_within_five_seconds() {
     for (seed, bandwidth_kbps) in [100.0, 200.0, 400.0, 800.0, 1100.0].into_iter().enumerate() {

@@ -95,7 +95,11 @@ impl FeedScheduler {
 
     /// Abandons the batches that the peer has not acknowledged, and goes back to their bundles.
     pub(super) fn resend_bundles(&mut self, link: LinkId, cache: &Cache, endpoint: &mut Endpoint) {
-        let abandoned_index = endpoint.abandon_media(link).unwrap_or(self.next_index);
+        let abandoned_index = match endpoint.abandon_media(link) {
+            // The batch is an earlier feed's, whose cache may have been another call's or incarnation's.
+            Some(index) if index > self.next_index => self.live_index.min(self.next_index),
+            index => index.unwrap_or(self.next_index),
+        };
         self.first_keyframe_index.take_if(|index| *index >= abandoned_index);
         self.next_index = abandoned_index.max(cache.first_index());
     }
