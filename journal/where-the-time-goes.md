@@ -150,3 +150,13 @@ At p50, joins take 2.2 times their limit, call setups 1.9, failovers 2.5, the re
 
 **The question** is whether the fixes of blackouts, floods and removals have changed any phase at full size, and so which table the speed work starts from.
 The layout is the same, and the seed is the first from 9,400 on that leaves each zone a relay.
+
+Both ran once with seed 9400, on 34 of 40 Zen 5 machines, with a generator lag of 10 to 11 ms at p99 and 0.9 s at most. These machines are faster than those of the second table.
+
+| p50; p99, ms | Join | Failover | Its video | Ingest relay | Restart | 4,000 removals | P5 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.4.0 (`c768cd10`) | 541; 1,108 | 769; 1,294 | 827; 1,400 | 722; 1,286 | 630; 714 | 428; 579 | Held |
+| With the fixes (`4c682443`) | 542; 1,125 | 765; 1,397 | 821; 1,514 | 609; 848 | 607; 745 | 415; 642 | One viewer left 118 frames undecoded |
+
+So the fixes changed no phase, and the waits are those of the second table: a failover is 368 ms of detection, 96 of the link and 261 until the first frame, and relays skipped the cached video for 5,806 of its 6,637 viewers.
+The one viewer's generator lagged by 0.8 to 0.9 s just then, and the run counted 13 stale bundles. That fits [a pause that looks like a restored snapshot](bug-paused-receiver-skips-frames.md), but I did not trace it.
