@@ -207,7 +207,12 @@ const MAJORITY_WIPES: RosterModel = RosterModel { max_crash_count: 2, has_majori
 
 #[test]
 fn write_to_three_nodes_survives_two_crashes_with_unsynced_writes() {
-    RosterModel { max_crash_count: 2, has_slow_disks: true, ..THREE_NODES }.check_both_write_rules();
+    RosterModel { max_crash_count: 2, has_slow_disks: true, ..THREE_NODES }.check_all_states();
+}
+
+#[test]
+fn write_with_crash_vectors_survives_two_crashes_with_unsynced_writes() {
+    RosterModel { max_crash_count: 2, has_slow_disks: true, has_crash_vectors: true, ..THREE_NODES }.check_all_states();
 }
 
 #[test]
