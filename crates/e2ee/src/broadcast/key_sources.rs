@@ -304,7 +304,9 @@ impl KeySources {
             self.wait = Duration::ZERO;
         }
         let Some((last, better)) = self.sources.split_last() else { return };
-        let is_stalled = last.is_stalled && last.get_cursor().is_none() && now >= self.next_hint_time;
+        // A session outlasts a brief stall, unless the viewer has no key of this incarnation that would cover it.
+        let has_key = last.get_cursor().is_some() && self.newest.is_some_and(|newest| newest.generation > 0);
+        let is_stalled = last.is_stalled && !has_key && now >= self.next_hint_time;
         // A source behind a long queue delivers regularly, but after the frames.
         let is_lagging = lacks_key && self.are_open_sources_late() && self.health.contains(&Health::OnTime);
         let has_failed = (self.is_searching && !is_delay_shared && (last.is_skipped || is_stalled))

@@ -306,6 +306,18 @@ fn session_outlasts_a_restart_of_the_publisher_and_needs_only_its_clock_proof() 
 }
 
 #[test]
+fn viewer_leaves_at_the_restart_a_distributor_that_died_during_the_outage() {
+    let mut cluster = Cluster::new(2);
+    cluster.join_viewer();
+    cluster.distributors[0].1.is_running = false;
+    cluster.viewers[0].receiver.handle_key_stream_stall(cluster.distributors[0].0);
+    cluster.restart_publisher();
+    cluster.run(300);
+    cluster.assert_gapless(0);
+    assert_eq!(cluster.count_sessions(), [1, 1, 0]);
+}
+
+#[test]
 fn successor_may_answer_a_clock_request_from_the_outage() {
     let mut cluster = Cluster::new(1);
     cluster.join_viewer();
