@@ -17,7 +17,7 @@ A model that tested the limits found the first two faults on real relays. A mode
 - Charging the measured time of each read. On a busy host, preemption would be charged to whoever is being read.
 - Charging the pacer at a connection's first byte. One byte would then cost as much as a handshake. Charging afterwards misses a ClientHello that is followed by garbage.
 
-**Cost.** While one handshake is slow, a busy thread also reads all acknowledgements of the sessions that began after it, for up to 10 s instead of 3. That was not measured.
+**Cost.** While one handshake is slow, a busy thread also reads all acknowledgements of the sessions that began after it, for up to 10 s instead of 3. That [cost capacity](bug-slow-handshake-exempts-crowd.md).
 
 **Open.** The filter still drops most short CONNECTION_CLOSE packets, which it cannot tell from acknowledgements. The session then ends at its idle timeout (`busy_server_reads_a_short_close`).
 
