@@ -34,6 +34,8 @@ const SPARE_RATE: f64 = 3000.0;
 /// An idle worker's short batches need more redundancy, so below this interval the ratio is higher by this factor.
 const SHORT_INTERVAL_S: f32 = 0.035;
 const SHORT_INTERVAL_FACTOR: f64 = 1.035;
+/// A link that saves sends has that ratio too, and this factor on its failure target. See `journal/steady-capacity.md`.
+const BUSY_FAILURE_FACTOR: f64 = 0.5;
 /// Media and its redundancy fill at most this share of a measured bottleneck.
 const MAX_BOTTLENECK_SHARE: f64 = 0.75;
 /// Below this multiple of the source rate, a second copy of each batch takes more than that share of the pacing rate.
@@ -291,7 +293,9 @@ impl Link {
             return self.config.failure_target;
         }
         // A repair request costs a send. Avoiding it costs few bytes at low loss, and many at high loss.
-        (7.0 * self.controller.policy().repair_loss.powi(2)).clamp(0.08, 0.3)
+        let failure_target = (7.0 * self.controller.policy().repair_loss.powi(2)).clamp(0.08, 0.3);
+        // On a busy worker, a repair costs as much CPU time as 30 symbols, and follows a long wait.
+        if self.saves_sends() { failure_target * BUSY_FAILURE_FACTOR } else { failure_target }
     }
 
     /// Returns the most wire bytes per byte of a batch.
@@ -305,7 +309,7 @@ impl Link {
                 false => (BASE_WIRE_RATIO + WIRE_RATIO_SLOPE * policy.repair_loss).min(MAX_WIRE_RATIO),
             };
             ratio += SPARE_RATE / source_rate;
-            if self.media.interval_s < SHORT_INTERVAL_S && self.config.is_batched {
+            if (self.media.interval_s < SHORT_INTERVAL_S && self.config.is_batched) || self.saves_sends() {
                 ratio *= SHORT_INTERVAL_FACTOR;
             }
         }

@@ -204,6 +204,19 @@ fn batch_is_sealed_by_its_digests_once_six_links_of_a_busy_worker_have_sent_it()
 }
 
 #[test]
+fn longest_interval_adds_redundancy_unless_the_path_is_overloaded() {
+    let batch = Batch::new([&Bytes::from(vec![1; 25_000])].into_iter(), Default::default());
+    let count_symbols = |interval_s, is_peer_overloaded| {
+        let mut server = Link { config: &VIEWER_CONFIG, is_peer_overloaded, ..create_link(false) };
+        server.update_media(START, &MediaDemand::default(), interval_s, None);
+        server.push_media(START, &batch, 0);
+        server.get_queued_length(Flow::Media) / batch.get_datagram_length()
+    };
+    assert!((1..=2).contains(&(count_symbols(0.2, false) - count_symbols(0.19, false))));
+    assert_eq!(count_symbols(0.2, true), count_symbols(0.19, true));
+}
+
+#[test]
 fn busy_worker_gets_a_missing_report_without_a_ping_at_first() {
     let batch = Batch::new([&Bytes::from(vec![1; 10_000])].into_iter(), Default::default());
     for (interval_s, silence_ms, is_ping_expected) in [(0.02, 800, true), (0.3, 800, false), (0.3, 1300, true)] {
