@@ -7,4 +7,4 @@ the previous one. If the new feed abandoned those, for a lost long datagram or a
 
 **Fix.** An index beyond the feed's own position is another feed's, so the feed goes back to where it started. Abandoning the old batches at each new cache lost, because they can be the last frames of a broadcast.
 
-**Test.** `new_fanout_continues_after_the_link_abandons_the_batches_of_the_previous_one`.
+**Test.** `new_fanout_continues_after_the_link_abandons_the_batches_of_the_previous_one`. The schedule's trace shows a feed that started and then sent nothing; it was not rerun at that commit with the fix.

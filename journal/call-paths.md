@@ -89,3 +89,18 @@ probe gained about as much, and delayed the return of renditions. Neither was ke
 **Resumption again** (240 calls; the median p99 of 8 seeds). It fell from 844 to 806 ms when the relay held early signals and bundles and the
 first round of handshakes had two, and to 794 ms with pings of the standby. A third handshake in that round gained nothing (796 against 794 ms,
 900 calls, 16 seeds). When a quarter of the relays died, no call with a live standby took over 600 ms.
+
+## The tail of a failover
+
+`calls_resume_within_800_ms_after_a_sixth_of_the_relays_die` lets 2 of 20 seeds miss, but 29 of 160 do, and 15 of 80 did before the speed work. So its result depends on the draw. Twelve traced seeds showed two causes, about equally often:
+
+- The relay and the standby die together. The source reaches a new relay before the reporter, is told that the reporter is absent, and tries another, at times the dead standby.
+- The move takes 0.3 s, and the first new frame needs 0.5 s more. It follows the replay across two hops with up to 20% loss.
+
+| Attempt | Seeds of 160 that miss |
+| --- | --- |
+| None | 29 |
+| The new link starts from the previous one's loss estimate | 25 |
+| No move to a relay that has not been heard since the failure | 32 |
+
+Neither difference exceeds the noise, so neither was kept.
