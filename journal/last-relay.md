@@ -23,14 +23,14 @@ The erasure code took about 1% of the burst, and the backlog's batches were alre
 
 **The larger cost was feedback.** A thread that is late makes every viewer ping, up to 30,000 times a second in total. Unread input lets the relay's own retransmission timers fire.
 Both kinds of short datagrams precede the feeds, which got one turn for every 60 or more of them. Viewers then took the relay for silent and handshook with it again.
-The controller counted all of that as the cost of the steady state, lowered its speed to a half or less, and needed 10 s to restore the video.
+The controller counted all of that as the cost of the steady state, halved its limit of the video, and needed 10 s to restore the video.
 
 ## Changes
 
 | Change | Its own effect | Cost |
 | --- | --- | --- |
-| **A spare link for every viewer** (`relay_selector/spare.rs`) | Simulated, 300 viewers, with the next row in both runs: p50 802 to 560 ms, p99 1,178 to 696 | One more handshake for each join, a ping every 3 s, and about 9 kB of a relay's memory. A false silence starts a subscription, where it started a handshake |
-| **The rate of resumptions shows a crowd** (`capacity/crowd.rs`), and the send interval rises to 300 ms at once | Simulated, without spare links and with three times the rate of handshakes: p50 1,086 to 802 ms | A longer delay for about 3 s |
+| **A spare link for every viewer** (`relay_selector/spare.rs`) | Simulated, 300 viewers, with the next row in both runs: p50 802 to 560 ms, p99 1,178 to 696 | One more handshake for each join, a ping every 3 s, and at most 9 kB of a relay's memory. A false silence starts a subscription, where it started a handshake |
+| **The rate of resumptions shows a crowd** (`capacity/crowd.rs`), and the send interval rises to 300 ms at once | Simulated, without spare links and with three times the rate of handshakes: p50 1,086 to 802 ms. Only the first run lost the ingest relay | A longer delay for about 3 s |
 | **`SpareHello`**: the signatures are checked when the spare link opens | Ed25519 in the burst fell from 143 ms to 7 ms, for 1,600 to 1,700 resumptions | Two more checks for each join. A second relay of the manifest learns the viewer's pseudonym |
 | A spare link repeats nothing within a round trip | Messages received in the worst quarter of a second fell from 10,173 to 2,479 | A lost hello waits for a round trip |
 | A busy server lets the answer carry an idle session's QUIC acknowledgement | Packets with only an acknowledgement fell from 4,310 to 1,058 in the crowd's quarter of a second. That build had the previous row too, and deferred more than the final rule | Up to 150 ms for the acknowledgement of three packets |
