@@ -5,6 +5,8 @@ pub const HEAVY_LOSS: f64 = 0.35;
 /// The suspicion starts once this many more packets were lost than `HEAVY_LOSS` explains. At 20% loss in bursts of
 /// four, that happens a few times in a million packets; at 50% loss it takes about 240 packets.
 const MAX_EXCESS_COUNT: f64 = 36.0;
+/// The loss has paused once the excess is this far below its maximum, which takes a dozen packets without a loss.
+const MIN_PAUSE_COUNT: f64 = 4.0;
 /// An estimate needs this many packets.
 const MIN_SAMPLE_COUNT: f64 = 32.0;
 /// An estimate follows about this many of the latest packets.
@@ -47,6 +49,11 @@ impl LossDetector {
 
     pub fn is_heavy(&self) -> bool {
         self.is_heavy
+    }
+
+    /// Returns whether the latest packets still show heavy loss.
+    pub fn is_ongoing(&self) -> bool {
+        self.excess_count > MAX_EXCESS_COUNT - MIN_PAUSE_COUNT
     }
 
     /// Returns the recent share of lost packets, or `None` with fewer than `MIN_SAMPLE_COUNT` packets.

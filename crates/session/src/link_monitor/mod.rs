@@ -57,6 +57,8 @@ pub(crate) struct LinkMonitor {
     pub last_progress: Instant,
     /// When another node last reported that the relay is silent. A later packet refutes that.
     pub silence_report_time: Instant,
+    /// When another link of the owner last had a queue, which is then probably that of the own link.
+    pub last_shared_queue: Instant,
     /// With `None`, only the first progress is expected.
     stall_timeout: Option<Duration>,
     /// Whether the relay sends almost nothing but answers to pings, so that every ping is a chance of a false silence.
@@ -86,6 +88,7 @@ impl LinkMonitor {
             degradation: None,
             last_progress: now,
             silence_report_time: Instant::ZERO,
+            last_shared_queue: Instant::ZERO,
             stall_timeout,
             is_idle,
             ping_delay: (Duration::ZERO, now),
@@ -320,7 +323,13 @@ impl LinkMonitor {
         let is_slower = self.status.rtt > (other.status.rtt * 2).max(other.status.rtt + MAX_SEND_INTERVAL);
         // A link without media that has a queue shares it with this link, whose loss is then the own link's overflow.
         let shares_queue = self.stall_timeout.is_none() && other.status.rtt > other.status.base_rtt + PING_INTERVAL;
-        let is_lossier = |(loss, other_loss)| loss > HEAVY_LOSS && other_loss < loss * MAX_LOSS_RATIO && !shares_queue;
+        // An overflow of a publisher's uplink ends when its rate falls, and the few packets after that hardly lower the estimate.
+        let has_loss_ended = self.is_idle
+            && self.last_shared_queue + TRIAL_DURATION >= since
+            && !self.losses.iter().any(LossDetector::is_ongoing);
+        let is_lossier = |(loss, other_loss)| {
+            loss > HEAVY_LOSS && other_loss < loss * MAX_LOSS_RATIO && !shares_queue && !has_loss_ended
+        };
         match reason {
             FailoverReason::Loss | FailoverReason::Delay if is_slower => return Some(reason),
             FailoverReason::Loss if self.estimate_loss().zip(other.estimate_loss()).is_some_and(is_lossier) => {

@@ -20,7 +20,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use blindrelay_proto::timeouts::{FAST_PING_DELAY, SLOW_PING_DELAY, STANDBY_PING_DELAY, TRIAL_DURATION};
+use blindrelay_proto::timeouts::{FAST_PING_DELAY, PING_INTERVAL, SLOW_PING_DELAY, STANDBY_PING_DELAY, TRIAL_DURATION};
 use blindrelay_proto::{Contact, Delegated, DistributorId, ExchangeKey, Incarnation, Instant, StreamHeader, StreamId};
 use blindrelay_transport::{Endpoint, Event, LinkId};
 
@@ -567,8 +567,13 @@ impl RelaySelector {
             && self.pinned.and_then(|link| self.find_link(link)).is_some_and(ActiveLink::is_sound);
         let proven_links = self.links.iter().filter(|link| link.monitor.is_proven());
         let newest_progress = proven_links.map(|link| link.monitor.last_progress).max().unwrap_or_default();
+        let has_queue = |link: &LinkId| endpoint.get_status(*link).is_some_and(|it| it.queue_delay > PING_INTERVAL);
+        let queued_links = Vec::from_iter(self.active_links().filter(has_queue));
         for link in &mut self.links {
             let Some(status) = endpoint.get_status(link.id) else { continue };
+            if queued_links.iter().any(|other| *other != link.id) {
+                link.monitor.last_shared_queue = now;
+            }
             let ping_delay = match link.state {
                 // A trial without media needs the pings to measure its loss.
                 LinkState::Trial if self.role.get_stall_timeout().is_none() => FAST_PING_DELAY,
