@@ -221,9 +221,8 @@ fn one_isolated_relay_freezes_no_broadcast_on_an_uplink_with_room_for_one_copy()
     }
 }
 
-/// P5's 3 s are 7.5% of the run. About one seed of 200 exceeds that.
+/// P5's 3 s are 7.5% of the run.
 #[test]
-#[should_panic(expected = "a bound is missed")]
 fn one_isolated_relay_freezes_no_broadcast_on_any_seed() {
     crate::assert_no_seed_misses_a_bound(include_str!("../known-issues/isolated-standby.toml"), 1000);
 }

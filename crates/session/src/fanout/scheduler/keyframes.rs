@@ -32,6 +32,8 @@ const MAX_CATCH_UP_AGE: Duration = Duration::from_millis(MAX_KEYFRAME_AGE.as_mil
 
 /// The start of a feed at a cached keyframe.
 pub struct Join {
+    /// The feed's first bundle. That of a backfill may precede the keyframe.
+    pub start_index: u64,
     pub keyframe_index: u64,
     /// The backlog ends here.
     pub end_index: u64,
@@ -90,6 +92,7 @@ impl FeedScheduler {
         let Some((index, layer)) = picture.filter(|(index, _)| *index == self.next_index) else { return false };
         self.layer = self.layer.max(layer);
         self.join = Some(Box::new(Join {
+            start_index: index,
             keyframe_index: index,
             end_index: index + 1,
             deadline: now,
@@ -172,7 +175,7 @@ impl FeedScheduler {
         let is_too_long = backlog_length > status.media_rate * (join.deadline - now).as_secs_f64();
         join.is_skipping |= is_too_long && (status.is_rate_measured || now >= join.deadline);
         if join.is_skipping && (self.next_index > join.keyframe_index || self.layer == 0) {
-            let has_started = self.next_index > join.keyframe_index;
+            let has_started = self.next_index > join.start_index;
             if !has_started || self.next_index < cache.find_since(now, MAX_CONTINUED_AGE) {
                 let live_index = cache.find_since(now, LIVE_DURATION).min(cache.get_end_index() - 1);
                 self.next_index = self.next_index.max(live_index);

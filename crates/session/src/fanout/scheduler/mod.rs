@@ -135,6 +135,7 @@ impl FeedScheduler {
         let resumes_without_video = matches!(start, Start::After(_)) && layer == 0 && has_video;
         let create_join = |(keyframe_index, _)| {
             Box::new(Join {
+                start_index: next_index,
                 keyframe_index,
                 end_index: cache.get_end_index(),
                 deadline: now + BACKLOG_TIMEOUT,
