@@ -36,3 +36,6 @@ the next standby decides: it reaches one of them.
 
 With two relays the statement is ignored. A hostile one could cut the other off, take the uplink, and have the honest one refused. The test above now passes, and
 `two_relays_that_lose_each_other_freeze_no_broadcast_on_an_uplink_with_room_for_one_copy` is expected to fail.
+
+One isolated relay of six later still froze the broadcast for 4 s on single seeds (1 of 400 at `4c682443`). Since the [work on failover](failure-detection.md) and on the feeds, none of 2,000 seeds has, so
+`one_isolated_relay_freezes_no_broadcast_on_any_seed` is an ordinary test. Which change ended it was not traced.
