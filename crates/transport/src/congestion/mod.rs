@@ -303,8 +303,9 @@ impl Controller {
         self.update_policy(now);
     }
 
+    /// The `rate` is that of a bottleneck on the path, so an earlier hint no longer shows room for video.
     pub fn set_start_rate(&mut self, rate: f64) {
-        self.bucket.start_rate = rate;
+        (self.bucket.start_rate, self.hinted_rate) = (rate, 0.0);
     }
 
     #[cfg(test)]
