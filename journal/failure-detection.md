@@ -72,4 +72,4 @@ The survivor's CPU time sets that wait. In three of those four runs, 578 to 1,23
 
 ## Random schedules
 
-With the changes at the publisher, 56 of 600 miss P5, as before.
+With these changes and the [fix of false recoveries](bug-silence-ends-without-packet.md), 101 of 1,200 miss P5, against 103 before (`sim --random 600`, from seeds 9100000 and 2000009100000).
