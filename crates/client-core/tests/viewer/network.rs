@@ -59,6 +59,8 @@ pub struct Network {
     pub used_relays: Vec<usize>,
     pub state: ViewerState,
     pub accepted_link_count: usize,
+    /// Whether the viewer has opened its first spare link, which `accepted_link_count` leaves out.
+    has_spare_link: bool,
     /// The counter of each accepted frame.
     pub frame_counters: Vec<u64>,
     /// The `frame_count` of each `Gap` event.
@@ -130,6 +132,7 @@ impl Network {
             used_relays: Vec::new(),
             state: ViewerState::Connecting,
             accepted_link_count: 0,
+            has_spare_link: false,
             frame_counters: Vec::new(),
             gap_sizes: Vec::new(),
             last_start: None,
@@ -272,6 +275,10 @@ impl Network {
             self.accepted_link_count += usize::from(matches!(event, Event::Accepted { .. }));
             let Event::Message { link, payload, .. } = event else { continue };
             match relay.endpoint.decode_message(&payload).unwrap() {
+                Message::KeepOpen => {
+                    self.accepted_link_count -= usize::from(!std::mem::replace(&mut self.has_spare_link, true));
+                    relay.endpoint.set_authorized_for_small_messages(link);
+                }
                 Message::Hello(_) => {
                     if let Some(refusal) = relay.refusal {
                         relay.endpoint.send(link, &Message::create_refusal(refusal));

@@ -23,7 +23,7 @@ const ANSWER_WINDOW: Duration = Duration::from_millis(25);
 /// The answer to a ping may wait this long for a narrow link's queue, and for the validation of a new port.
 const OLDER_LINK_MARGIN: Duration = Duration::from_millis(500);
 
-enum AttemptState {
+pub(super) enum AttemptState {
     Open,
     /// A full relay has refused it at this time. That is not authenticated, so a response is still accepted for a while.
     Refused(Instant),
@@ -31,6 +31,8 @@ enum AttemptState {
     Measuring(TrainMeter),
     /// It has answered, and its relay keeps it open for the next replacement.
     Spare,
+    /// The replacement waits for the spare link's answer to a probe, as it would for a handshake.
+    AwaitedSpare,
 }
 
 /// A handshake, or a finished link that the owner does not use yet.
@@ -41,18 +43,21 @@ pub(super) struct Attempt {
     pub started_at: Instant,
     pub answered_at: Option<Instant>,
     greeting: Greeting,
-    state: AttemptState,
-    was_spare: bool,
+    pub state: AttemptState,
 }
 
 impl Attempt {
     pub fn new(now: Instant, link: LinkId, candidate: Candidate, rank: usize) -> Self {
         let (greeting, state) = (Greeting::default(), AttemptState::Open);
-        Self { link, candidate, rank, started_at: now, answered_at: None, greeting, state, was_spare: false }
+        Self { link, candidate, rank, started_at: now, answered_at: None, greeting, state }
     }
 
     fn is_open(&self) -> bool {
-        matches!(self.state, AttemptState::Open | AttemptState::Measuring(_))
+        matches!(self.state, AttemptState::Open | AttemptState::Measuring(_) | AttemptState::AwaitedSpare)
+    }
+
+    fn is_spare(&self) -> bool {
+        matches!(self.state, AttemptState::Spare | AttemptState::AwaitedSpare)
     }
 
     fn get_load(&self, endpoint: &Endpoint) -> u32 {
@@ -82,7 +87,7 @@ impl RelaySelector {
     }
 
     pub(super) fn has_spare(&self) -> bool {
-        self.attempts.iter().any(|attempt| matches!(attempt.state, AttemptState::Spare))
+        self.attempts.iter().any(Attempt::is_spare)
     }
 
     /// Returns whether `candidate` is in the zone of a relay whose path is degraded.
@@ -139,25 +144,15 @@ impl RelaySelector {
     }
 
     /// Records the outcome of the attempt at `index`, and returns whether it stays.
-    fn update_attempt(&mut self, now: Instant, index: usize, endpoint: &Endpoint) -> bool {
+    fn update_attempt(&mut self, now: Instant, index: usize, endpoint: &mut Endpoint) -> bool {
         let Attempt { link, candidate: Candidate { contact, .. }, rank, .. } = self.attempts[index];
         let is_duplicate = self.has_link_to(now, &contact);
-        let is_spare = matches!(self.attempts[index].state, AttemptState::Spare);
-        if is_spare && !self.may_use_spare() {
-            let is_silent = self.is_spare_silent(now, link, endpoint);
-            if is_silent {
-                self.record_failure(now, contact, false);
-            }
-            return !is_silent && !is_duplicate && rank != usize::MAX;
+        if self.attempts[index].is_spare() {
+            return !is_duplicate && rank != usize::MAX && self.update_spare(now, index, endpoint);
         }
         let attempt = &mut self.attempts[index];
-        match attempt.state {
-            AttemptState::Spare => {
-                let new_attempt = Attempt::new(now, link, attempt.candidate, rank);
-                *attempt = Attempt { answered_at: Some(now), was_spare: true, ..new_attempt }
-            }
-            AttemptState::Refused(time) => return self.search.goal.is_some() && now < time + MAX_ROUND_TRIP,
-            _ => {}
+        if let AttemptState::Refused(time) = attempt.state {
+            return self.search.goal.is_some() && now < time + MAX_ROUND_TRIP;
         }
         let Some(goal) = self.search.goal.filter(|goal| goal.accepts_rank(rank) && !is_duplicate) else { return false };
         if let Some(hint) = endpoint.get_handshake_refusal(link) {
@@ -277,7 +272,7 @@ impl RelaySelector {
         if let Some(time) = self.await_older_link(now, index, endpoint) {
             return time;
         }
-        let Attempt { link, candidate, rank, was_spare, ref mut state, .. } = self.attempts[index];
+        let Attempt { link, candidate, rank, ref mut state, .. } = self.attempts[index];
         let Some(status) = endpoint.get_status(link) else { return now + ANSWER_WINDOW };
         match (&*state, required_rate) {
             _ if goal == Goal::Spare => {
@@ -317,7 +312,6 @@ impl RelaySelector {
             state,
             monitor,
             is_comparison,
-            was_spare,
             spare_delay: get_spare_delay(endpoint.get_channel_binding(link)),
             departure: None,
             greeting,

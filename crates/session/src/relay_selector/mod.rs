@@ -81,8 +81,6 @@ struct ActiveLink {
     monitor: LinkMonitor,
     /// Whether it was activated for a comparison with a degraded link.
     is_comparison: bool,
-    /// Whether it was the spare link, so that no handshake has shown that its relay runs.
-    was_spare: bool,
     /// How long it must have played before the next spare link.
     spare_delay: Duration,
     /// Why and since when the link must be replaced although it works.
@@ -139,8 +137,7 @@ pub struct RelaySelector {
     /// Spaces a viewer's attempts in other zones while the path to them is slow.
     remote_backoff: Backoff,
     redirect: Option<Goal>,
-    /// The spare link and its relay, until the owner has learned of them.
-    new_spare: Option<(LinkId, ExchangeKey)>,
+    spare: spare::SpareState,
     pinned: Option<LinkId>,
     /// How much further apart than usual the bundles on the pinned link are.
     added_interval: Duration,
@@ -172,7 +169,7 @@ impl RelaySelector {
             comparison_backoff: Backoff::default(),
             remote_backoff: Backoff::default(),
             redirect: None,
-            new_spare: None,
+            spare: Default::default(),
             pinned: None,
             added_interval: Duration::ZERO,
             is_relaxed: false,
@@ -544,6 +541,7 @@ impl RelaySelector {
             return;
         }
         self.update_monitors(now, endpoint);
+        self.spare.is_own_link_narrow = self.is_viewer() && endpoint.find_narrow_rate(now).is_some();
         self.replace_links(now);
         self.update_goal(now);
         self.close_surplus_links(now, endpoint);
@@ -557,8 +555,9 @@ impl RelaySelector {
             let failure_time = Some(link.monitor.get_failure_time()).filter(|time| *time > now);
             failure_time.filter(|time| is_settled || *time < now + CHECK_INTERVAL).unwrap_or(now + CHECK_INTERVAL)
         };
+        let other_times = search_time.into_iter().chain(self.find_spare_check_time(now));
         self.next_check =
-            self.links.iter().map(get_check_time).chain(search_time).min().unwrap_or(now + CHECK_INTERVAL);
+            self.links.iter().map(get_check_time).chain(other_times).min().unwrap_or(now + CHECK_INTERVAL);
     }
 
     fn update_monitors(&mut self, now: Instant, endpoint: &mut Endpoint) {

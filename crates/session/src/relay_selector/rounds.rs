@@ -78,11 +78,7 @@ impl RelaySelector {
 
     /// Returns whether `attempt` has had the time that a relay needs unless it is dead or its path is congested.
     pub(super) fn is_overdue(&self, now: Instant, attempt: &Attempt) -> bool {
-        attempt.answered_at.unwrap_or(now) >= attempt.started_at + self.get_answer_timeout()
-    }
-
-    fn get_answer_timeout(&self) -> Duration {
-        ROUND_INTERVAL * 3 + self.get_base_rtt()
+        attempt.answered_at.unwrap_or(now) >= attempt.started_at + ROUND_INTERVAL * 3 + self.get_base_rtt()
     }
 
     pub(super) fn get_base_rtt(&self) -> Duration {
@@ -107,15 +103,10 @@ impl RelaySelector {
             attempt.rank == 0
                 && (is_busy || (!self.is_overdue(now, attempt) && self.search.attempt_count < BURST_COUNT))
         };
-        // The hello on a spare link gets as much time as a handshake.
-        let is_spare_awaited = |link: &ActiveLink| {
-            link.was_spare && link.rank == 0 && now < link.monitor.activated_at + self.get_answer_timeout()
-        };
         let is_path_free = self.remote_backoff.is_due(now) && self.open_attempts().all(|attempt| attempt.rank == 0);
         self.open_attempts().filter(|attempt| attempt.rank > 0).count() < self.get_remote_attempt_limit(now)
             && (self.redirect.is_some() || !self.selected_links().any(|link| link.rank == 0 && link.is_sound()))
             && !self.open_attempts().any(is_awaited)
-            && !self.links.iter().any(is_spare_awaited)
             && (is_path_free || !self.has_local_link())
     }
 

@@ -1,13 +1,15 @@
 //! A viewer's spare link: an idle link to a second relay, which saves a failover the handshake.
 //!
-//! That is a round trip for the viewer, and half of the public-key work for a relay that takes over a crowd.
+//! That is a round trip for the viewer, and the public-key work for a relay that takes over a crowd.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use blindrelay_proto::timeouts::{MAX_SEND_INTERVAL, SPARE_PING_DELAY};
 use blindrelay_proto::{ExchangeKey, Instant};
 use blindrelay_transport::{Endpoint, LinkId};
 
+use super::answers::{Attempt, AttemptState};
 use super::candidates::{Entry, Response};
 use super::{ActiveLink, Goal, IDLE_PING_DELAY, RelaySelector};
 use crate::message::{Message, MessageEndpoint};
@@ -20,10 +22,32 @@ const MAX_RANDOM_DELAY: Duration = Duration::from_millis(2500);
 const MAX_LAG: Duration = MAX_SEND_INTERVAL.saturating_mul(2);
 /// It closes the link after this silence. A page would otherwise reopen its session to a dead relay, for a penalty.
 const SILENCE_TIMEOUT: Duration = SPARE_PING_DELAY.saturating_add(Duration::from_millis(1500));
+/// In a zone of more relays it has none. A crowd spreads there, and needs current greetings to do that evenly.
+const MAX_ZONE_RELAY_COUNT: usize = 3;
+/// The time between two probes of the spare link, and between two checks for their answer.
+const PROBE_INTERVAL: Duration = Duration::from_millis(70);
+const ANSWER_CHECK_INTERVAL: Duration = Duration::from_millis(10);
+
+#[derive(Default)]
+pub(super) struct SpareState {
+    /// The spare link and its relay, until the owner has learned of them.
+    new_link: Option<(LinkId, ExchangeKey)>,
+    /// The first and the latest **probe**: a ping on the spare link while the selected link's packets are overdue.
+    probes: Option<Range<Instant>>,
+    /// Whether the viewer's own link is so narrow that a handshake would delay its media.
+    pub is_own_link_narrow: bool,
+}
 
 /// Returns the time for which the link with `channel_binding` must have played before a nearby viewer opens a spare one.
 pub(super) fn get_spare_delay(channel_binding: Option<[u8; 32]>) -> Duration {
     MIN_DELAY + MAX_RANDOM_DELAY / 256 * channel_binding.map_or(0, |bytes| bytes[3].into())
+}
+
+/// Returns when the spare link is probed, so that its answer precedes the silence of `link`. A relay that answers pings
+/// without media causes no probes.
+fn find_probe_time(ActiveLink { monitor, .. }: &ActiveLink) -> Option<Instant> {
+    let was_streaming = monitor.status.last_received < monitor.last_progress + MAX_SEND_INTERVAL;
+    was_streaming.then(|| monitor.get_answer_deadline(&monitor.status) - monitor.status.rtt)
 }
 
 impl RelaySelector {
@@ -33,12 +57,20 @@ impl RelaySelector {
         self.links.iter().any(|link| self.is_distant(link, MAX_SEND_INTERVAL))
     }
 
+    fn is_zone_small(&self) -> bool {
+        let relays = self.candidates.entries.chunk_by(|a, b| a.candidate.contact.key == b.candidate.contact.key);
+        relays.take_while(|entries| entries[0].rank == 0).nth(MAX_ZONE_RELAY_COUNT).is_none()
+    }
+
     pub(super) fn needs_spare(&self, now: Instant) -> bool {
         let is_due = |link: &ActiveLink| {
             let is_nearby_due = || {
                 link.rank == 0
                     && link.monitor.proven_at.is_some_and(|time| now >= time + link.spare_delay)
                     && now <= link.monitor.last_progress + MAX_LAG
+                    && !link.monitor.status.is_path_overloaded
+                    && !self.spare.is_own_link_narrow
+                    && self.is_zone_small()
                     && self.candidates.entries.iter().any(|entry| self.is_spare_candidate(entry))
             };
             link.monitor.is_proven()
@@ -68,24 +100,76 @@ impl RelaySelector {
 
     /// Returns a new spare link and the key of its relay, once.
     pub fn take_new_spare(&mut self) -> Option<(LinkId, ExchangeKey)> {
-        self.new_spare.take()
+        self.spare.new_link.take()
     }
 
     pub(super) fn keep_spare_open(&mut self, link: LinkId, relay: ExchangeKey, endpoint: &mut Endpoint) {
-        self.new_spare = Some((link, relay));
+        (self.spare.new_link, self.spare.probes) = (Some((link, relay)), None);
         endpoint.send(link, &Message::KeepOpen);
         endpoint.set_ping_delay(link, if self.has_distant_link() { IDLE_PING_DELAY } else { SPARE_PING_DELAY });
     }
 
-    pub(super) fn is_spare_silent(&self, now: Instant, link: LinkId, endpoint: &Endpoint) -> bool {
-        !self.has_distant_link()
-            && endpoint.get_status(link).is_some_and(|status| now >= status.last_received + SILENCE_TIMEOUT)
+    /// Returns when the spare link next needs a check.
+    pub(super) fn find_spare_check_time(&self, now: Instant) -> Option<Instant> {
+        if self.attempts.iter().any(|attempt| matches!(attempt.state, AttemptState::AwaitedSpare)) {
+            return Some(now + ANSWER_CHECK_INTERVAL);
+        }
+        let link = self.selected_links().next().filter(|_| self.has_spare() && !self.has_distant_link())?;
+        find_probe_time(link).filter(|time| *time > now)
     }
 
-    /// A spare link has no current greeting. A stall or a planned move needs one, because the whole audience would otherwise
-    /// subscribe twice during the publisher's outage, or ignore the loads.
-    pub(super) fn may_use_spare(&self) -> bool {
-        self.search.goal == Some(Goal::Replacement)
-            && (self.has_distant_link() || self.selected_links().all(|link| link.monitor.is_silent()))
+    /// Probes the spare link at `index`, and makes it an answered attempt if that is due. Returns whether it stays.
+    ///
+    /// A nearby viewer uses it only if its relay answers while the selected one is silent. An outage or a full queue
+    /// silences both, and a second subscription would then fill that queue. A stall or a planned move needs a current greeting.
+    pub(super) fn update_spare(&mut self, now: Instant, index: usize, endpoint: &mut Endpoint) -> bool {
+        let Attempt { link, candidate, rank, .. } = self.attempts[index];
+        let Some(status) = endpoint.get_status(link) else { return false };
+        let mut new_attempt = Attempt::new(now, link, candidate, rank);
+        let is_replacing = self.search.goal == Some(Goal::Replacement);
+        let is_silent = is_replacing && self.selected_links().all(|link| link.monitor.is_silent());
+        if self.has_distant_link() {
+            if is_replacing {
+                new_attempt.answered_at = Some(now);
+                self.attempts[index] = new_attempt;
+            } else {
+                self.attempts[index].state = AttemptState::Spare;
+            }
+            return true;
+        }
+        let is_overdue = |link: &ActiveLink| find_probe_time(link).is_some_and(|time| now >= time);
+        let last_received = self.selected_links().map(|link| link.monitor.status.last_received).max();
+        self.spare.probes.take_if(|probes| Some(probes.start) <= last_received);
+        let has_answered = self.spare.probes.as_ref().is_some_and(|probes| status.last_received > probes.start);
+        if !has_answered
+            && (is_silent || self.selected_links().any(is_overdue))
+            && self.spare.probes.as_ref().is_none_or(|probes| now >= probes.end + PROBE_INTERVAL)
+        {
+            self.spare.probes.get_or_insert(now..now).end = now;
+            endpoint.send_ping(link);
+        }
+        let attempt = &self.attempts[index];
+        let has_failed = match (&attempt.state, is_silent) {
+            (_, true) if has_answered => {
+                new_attempt.answered_at = Some(now);
+                self.attempts[index] = new_attempt;
+                false
+            }
+            // A relay that has restarted answers only a handshake.
+            (AttemptState::AwaitedSpare, true) => self.is_overdue(now, attempt),
+            (_, true) => {
+                new_attempt.state = AttemptState::AwaitedSpare;
+                self.attempts[index] = new_attempt;
+                false
+            }
+            (_, false) => {
+                self.attempts[index].state = AttemptState::Spare;
+                now >= status.last_received + SILENCE_TIMEOUT
+            }
+        };
+        if has_failed {
+            self.record_failure(now, candidate.contact, false);
+        }
+        !has_failed && self.is_zone_small()
     }
 }

@@ -155,8 +155,7 @@ fn outage_of_the_own_link_moves_nobody() {
             network.set_own_link(create_profile(0.0, 40.0));
             network.run_for_ms(3000);
         }
-        assert_eq!((&network.failovers[..], network.selector.active_links().count()), (&[][..], 1));
-        assert!(network.selector.links().count() <= 2, "more than the selected link and a spare one");
+        assert_eq!((&network.failovers[..], network.selector.links().count()), (&[][..], 1));
     });
 }
 

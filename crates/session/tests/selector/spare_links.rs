@@ -62,3 +62,20 @@ fn dead_relay_gets_no_spare_link_until_it_is_said_to_run_again() {
         assert_eq!((network.selector.links().count(), network.relays[1 - index].initiation_count > 0), (2, true));
     }
 }
+
+#[test]
+fn outage_of_the_own_link_does_not_activate_the_spare_link() {
+    for seed in SEEDS {
+        let (mut network, _) = start_viewer(2, seed);
+        network.set_own_link(create_profile(100.0, 40.0));
+        network.run_for_ms(500);
+        assert_eq!(network.activation_count, 0);
+    }
+}
+
+#[test]
+fn viewer_in_a_zone_of_four_relays_has_no_spare_link() {
+    for (relay_count, expected_link_count) in [(3, 2), (4, 1)] {
+        assert_eq!(start_viewer(relay_count, 1).0.selector.links().count(), expected_link_count);
+    }
+}
