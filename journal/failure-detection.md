@@ -65,6 +65,9 @@ With 120 viewers and 8 relays, the median resumption fell from 564 to 422 ms, an
 | Bursts of 50 ms, 100 ms and three packets | 7; 18 | 166; 177 | 58; 60 | 0; 0 | +0.4% |
 | Round trips of 200 to 550 ms | 0; 0 | 313; 313 | 81; 81 | 0; 0 | +1.0% |
 
+The onset of a shared queue looks like a silence too. At 120% of such a queue's rate, the longest wait without a frame was 1.5 s in the median of 12 seeds and 3.1 s in the worst, against 1.35 and 1.7 s without the earlier ping.
+With spare links that subscribed at once it was 2.1 and 6.5 s, so a spare link must now answer a probe first.
+
 A viewer of a relay whose batches are over 210 ms apart repeats its ping after a round trip, instead of every 40 ms. It finds such a relay's death up to 110 ms later.
 
 **A saturated survivor shows no gain.** In `bench capacity-failover` with 2,200 viewers and a random relay killed, two alternated pairs had medians of 821 and 954 ms before, and 963 and 803 ms after, with no false failover.

@@ -224,7 +224,7 @@ fn one_isolated_relay_freezes_no_broadcast_on_an_uplink_with_room_for_one_copy()
 /// P5's 3 s are 7.5% of the run.
 #[test]
 fn one_isolated_relay_freezes_no_broadcast_on_any_seed() {
-    crate::assert_no_seed_misses_a_bound(include_str!("../known-issues/isolated-standby.toml"), 1000);
+    crate::assert_no_seed_misses_a_bound(include_str!("isolated-standby.toml"), 1000);
 }
 
 #[test]

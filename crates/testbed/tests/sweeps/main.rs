@@ -82,7 +82,7 @@ fn assert_no_seed_misses(text: &str, create_report: impl Fn(&Scenario) -> Report
     }
 }
 
-/// For a test that is expected to fail. Searches `seed_count` seeds in parallel, and panics at one that misses a bound.
+/// Searches `seed_count` seeds in parallel, and panics at one that misses a bound.
 #[track_caller]
 fn assert_no_seed_misses_a_bound(text: &str, seed_count: u64) {
     let scenario = Scenario::parse(text).unwrap();
