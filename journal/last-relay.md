@@ -29,7 +29,7 @@ The controller counted all of that as the cost of the steady state, halved its l
 
 | Change | Its own effect | Cost |
 | --- | --- | --- |
-| **A spare link for every viewer** (`relay_selector/spare.rs`) | Simulated, 300 viewers, with the next row in both runs: p50 802 to 560 ms, p99 1,178 to 696 | One more handshake for each join, a ping every 3 s, and at most 9 kB of a relay's memory. A false silence starts a subscription, where it started a handshake |
+| **A spare link for the viewers of a zone of two or three relays** (`relay_selector/spare.rs`) | Simulated, 300 viewers, with the next row in both runs: p50 802 to 560 ms, p99 1,178 to 696 | One more handshake for each join, a ping every 3 s, and at most 9 kB of a relay's memory. A false silence starts a subscription, where it started a handshake |
 | **The rate of resumptions shows a crowd** (`capacity/crowd.rs`), and the send interval rises to 300 ms at once | Simulated, without spare links and with three times the rate of handshakes: p50 1,086 to 802 ms. Only the first run lost the ingest relay | A longer delay for about 3 s |
 | **`SpareHello`**: the signatures are checked when the spare link opens | Ed25519 in the burst fell from 143 ms to 7 ms, for 1,600 to 1,700 resumptions | Two more checks for each join. A second relay of the manifest learns the viewer's pseudonym |
 | A spare link repeats nothing within a round trip | Messages received in the worst quarter of a second fell from 10,173 to 2,479 | A lost hello waits for a round trip |
@@ -40,8 +40,16 @@ The controller counted all of that as the cost of the steady state, halved its l
 | Cached video is skipped only above 70% of the thread | Simulated, 300 viewers: the video's p99 is 992 ms without skipping, and 1,386 with it. At 2,300 real viewers nothing is skipped | |
 | A thread that withholds video keeps the longest send interval | Not measured alone. One run had withheld video at an interval of 130 ms | |
 
-The spare links reshuffled the seeds of `a_rolling_restart_leaves_the_load_balanced`, and 4 of 20 then missed its bound. The viewers of a draining relay all chose the least loaded of similar relays.
-Their random share of the load is now up to a half, and the sweep passes. Of 300 random schedules, 16 miss P5, against 23 before; that build also had other changes to failover.
+The first version gave every viewer a spare link, and activated it on silence alone. The runs below have that version. The tests then found three faults:
+
+| Fault | Change | Result |
+| --- | --- | --- |
+| The onset of a shared queue looks like silence, so viewers fetched the stream twice through it. A model that tuned the feeds found this | The spare link gets a ping half a round trip after the first one to the own relay, and is used only once it has answered | At 120% of a byte limit, the longest wait on 12 seeds fell from 6.5 to 2.6 s |
+| Its pings and handshakes displaced media at a limit of datagrams | None for 20 s after an overload, or on a narrow link | Seeds that deliver under 90% in `a_relay_failure_at_a_datagram_limit_causes_no_collapse`: 11 of 60 before, 15 of 120 now, and 8 of 120 without spare links |
+| A crashed enrolled relay's viewers all went to the listed relays of their join | None in a zone of over three relays | Such a zone fails over as before |
+
+The first version also reshuffled `a_rolling_restart_leaves_the_load_balanced`, and 4 of 20 seeds then missed its bound. The viewers of a draining relay all chose the least loaded of similar relays.
+Their random share of the load is now up to a half. Of 300 random schedules, 16 missed P5 with the first version, against 23 before; that build also had other changes to failover.
 
 ## Every real run
 

@@ -541,7 +541,7 @@ impl RelaySelector {
             return;
         }
         self.update_monitors(now, endpoint);
-        self.spare.is_own_link_narrow = self.is_viewer() && endpoint.find_narrow_rate(now).is_some();
+        self.update_spare_pause(now, endpoint);
         self.replace_links(now);
         self.update_goal(now);
         self.close_surplus_links(now, endpoint);

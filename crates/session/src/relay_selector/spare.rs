@@ -24,6 +24,8 @@ const MAX_LAG: Duration = MAX_SEND_INTERVAL.saturating_mul(2);
 const SILENCE_TIMEOUT: Duration = SPARE_PING_DELAY.saturating_add(Duration::from_millis(1500));
 /// In a zone of more relays it has none. A crowd spreads there, and needs current greetings to do that evenly.
 const MAX_ZONE_RELAY_COUNT: usize = 3;
+/// Nor has it one for this long after its path was overloaded or narrow. The pings and handshakes would displace media.
+const PAUSE_DURATION: Duration = Duration::from_secs(20);
 /// The time between two probes of the spare link, and between two checks for their answer.
 const PROBE_INTERVAL: Duration = Duration::from_millis(70);
 const ANSWER_CHECK_INTERVAL: Duration = Duration::from_millis(10);
@@ -34,8 +36,8 @@ pub(super) struct SpareState {
     new_link: Option<(LinkId, ExchangeKey)>,
     /// The first and the latest **probe**: a ping on the spare link while the selected link's packets are overdue.
     probes: Option<Range<Instant>>,
-    /// Whether the viewer's own link is so narrow that a handshake would delay its media.
-    pub is_own_link_narrow: bool,
+    /// Until then a nearby viewer has no spare link, because its path has no room for one.
+    pause_end: Instant,
 }
 
 /// Returns the time for which the link with `channel_binding` must have played before a nearby viewer opens a spare one.
@@ -62,14 +64,21 @@ impl RelaySelector {
         relays.take_while(|entries| entries[0].rank == 0).nth(MAX_ZONE_RELAY_COUNT).is_none()
     }
 
+    /// Pauses the spare link of a viewer whose path is overloaded or narrow.
+    pub(super) fn update_spare_pause(&mut self, now: Instant, endpoint: &Endpoint) {
+        let is_overloaded = || self.links.iter().any(|link| link.monitor.status.is_path_overloaded);
+        if self.is_viewer() && (is_overloaded() || endpoint.find_narrow_rate(now).is_some()) {
+            self.spare.pause_end = now + PAUSE_DURATION;
+        }
+    }
+
     pub(super) fn needs_spare(&self, now: Instant) -> bool {
         let is_due = |link: &ActiveLink| {
             let is_nearby_due = || {
                 link.rank == 0
                     && link.monitor.proven_at.is_some_and(|time| now >= time + link.spare_delay)
                     && now <= link.monitor.last_progress + MAX_LAG
-                    && !link.monitor.status.is_path_overloaded
-                    && !self.spare.is_own_link_narrow
+                    && now >= self.spare.pause_end
                     && self.is_zone_small()
                     && self.candidates.entries.iter().any(|entry| self.is_spare_candidate(entry))
             };
@@ -137,6 +146,9 @@ impl RelaySelector {
             }
             return true;
         }
+        if now < self.spare.pause_end || !self.is_zone_small() {
+            return false;
+        }
         let is_overdue = |link: &ActiveLink| find_probe_time(link).is_some_and(|time| now >= time);
         let last_received = self.selected_links().map(|link| link.monitor.status.last_received).max();
         self.spare.probes.take_if(|probes| Some(probes.start) <= last_received);
@@ -170,6 +182,6 @@ impl RelaySelector {
         if has_failed {
             self.record_failure(now, candidate.contact, false);
         }
-        !has_failed && self.is_zone_small()
+        !has_failed
     }
 }
