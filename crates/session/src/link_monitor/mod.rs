@@ -192,6 +192,11 @@ impl LinkMonitor {
         self.defect.filter(|defect| defect.latest >= defect.start + SOURCE_TIMEOUT)
     }
 
+    /// Returns whether a layer has been missing for long, even if `degradation` names loss or delay.
+    pub fn lacks_layer(&self) -> bool {
+        self.find_lasting_defect().is_some_and(|defect| defect.reason == FailoverReason::MissingLayer)
+    }
+
     fn has_heavy_loss(&self) -> bool {
         self.losses.iter().any(LossDetector::is_heavy)
     }

@@ -157,7 +157,7 @@ impl RelaySelector {
         if self.is_remote(link.rank)
             && other.rank == 0
             && has_caught_up
-            && matches!(monitor.degradation, Some((FailoverReason::MissingLayer, _)))
+            && monitor.lacks_layer()
             && !self.candidates.get_history(&other.candidate.contact).is_suspect(now)
         {
             return Some(FailoverReason::Preference);
