@@ -40,13 +40,15 @@ The controller counted all of that as the cost of the steady state, halved its l
 | Cached video is skipped only above 70% of the thread | Simulated, 300 viewers: the video's p99 is 992 ms without skipping, and 1,386 with it. At 2,300 real viewers nothing is skipped | |
 | A thread that withholds video keeps the longest send interval | Not measured alone. One run had withheld video at an interval of 130 ms | |
 
-The first version gave every viewer a spare link, and activated it on silence alone. The runs below have that version. The tests then found three faults:
+The first version gave every viewer a spare link, and activated it on silence alone. The runs below have that version. Tests then found these faults:
 
 | Fault | Change | Result |
 | --- | --- | --- |
 | The onset of a shared queue looks like silence, so viewers fetched the stream twice through it. A model that tuned the feeds found this | The spare link gets a ping half a round trip after the first one to the own relay, and is used only once it has answered | At 120% of a byte limit, the longest wait on 12 seeds fell from 6.5 to 2.6 s |
 | Its pings and handshakes displaced media at a limit of datagrams | None for 20 s after an overload, or on a narrow link | Seeds that deliver under 90% in `a_relay_failure_at_a_datagram_limit_causes_no_collapse`: 11 of 60 before, 15 of 120 now, and 8 of 120 without spare links |
 | A crashed enrolled relay's viewers all went to the listed relays of their join | None in a zone of over three relays | Such a zone fails over as before |
+| A model that tested the release found that a spare link to a restarted relay barred the handshake with it for 0.8 s | The handshake starts after 100 ms, and an unanswered probe is no failure of the relay | Such a failover takes one round longer than in 0.4.0 |
+| It also found that one outage of the own link ended the spare link for good | The same, and a relay that has failed is tried again after a minute, doubling | |
 
 The first version also reshuffled `a_rolling_restart_leaves_the_load_balanced`, and 4 of 20 seeds then missed its bound. The viewers of a draining relay all chose the least loaded of similar relays.
 Their random share of the load is now up to a half. Of 300 random schedules, 16 missed P5 with the first version, against 23 before; that build also had other changes to failover.
@@ -69,6 +71,8 @@ Their random share of the load is now up to a half. Of 300 random schedules, 16 
 | The same | 4,400 | Failed | 476; 842 | 2.3% |
 
 The new builds also have the cheaper steady state of the same release. The runs with 2,700, 3,400 and 4,400 viewers killed the ingest relay, so all viewers count as resumptions.
+
+The final rules, with the probe, ran only simulated: 300 and 330 viewers pass, where the start passed 260 and failed 300.
 
 ## What failed
 

@@ -53,6 +53,12 @@ fn viewers_resume_after_a_pause_of_their_zone() {
 }
 
 #[test]
+#[should_panic(expected = "P5 is violated")]
+fn browsers_resume_at_a_relay_that_has_just_restarted() {
+    assert_p5_holds(simulate_seeds(include_str!("known-issues/relays-die-in-turn.toml")));
+}
+
+#[test]
 #[should_panic(expected = "5 s after the restart")]
 fn browsers_play_soon_after_the_restart_of_a_zone_behind_a_narrow_link() {
     for report in simulate_seeds(include_str!("known-issues/browsers-of-dead-zone.toml")) {

@@ -10,8 +10,9 @@ use blindrelay_proto::timeouts::{MAX_RESUME_DURATION, MAX_SEND_INTERVAL, TRIAL_D
 use blindrelay_proto::{Contact, Instant};
 use blindrelay_transport::{Endpoint, RateLimit, RetryPolicy};
 
-use super::answers::{Attempt, ROUND_INTERVAL};
+use super::answers::{Attempt, AttemptState, ROUND_INTERVAL};
 use super::candidates::{Entry, Response};
+use super::spare::HANDSHAKE_DELAY;
 use super::{ActiveLink, Goal, RelaySelector, SelectorRole};
 use crate::message::GreetingRequest;
 
@@ -131,7 +132,7 @@ impl RelaySelector {
                     !suspects.iter().any(|it| it.candidate.is_colocated(candidate))
                 }
                 Goal::Preference { .. } => !history.is_suspect(now),
-                Goal::Spare => self.is_spare_candidate(entry),
+                Goal::Spare => self.is_spare_candidate(now, entry),
                 _ => true,
             };
             // If the last working relay is about to leave or serves badly, an absent one may have restarted.
@@ -141,7 +142,11 @@ impl RelaySelector {
                 && now >= history.retry_after_end
                 && (history.has_hint || (now >= self.refusals.next_attempt && history.is_due(now, is_urgent)))
                 && (!self.is_remote(*rank) || may_leave_zone)
-                && self.open_attempts().all(|attempt| attempt.candidate.contact != candidate.contact)
+                && self.open_attempts().all(|attempt| {
+                    attempt.candidate.contact != candidate.contact
+                        || (matches!(attempt.state, AttemptState::AwaitedSpare)
+                            && now >= attempt.started_at + HANDSHAKE_DELAY)
+                })
                 && !self.has_link_to(now, &candidate.contact)
         };
         // Neither a large zone nor relays that the client cannot reach may take all attempts of a long search.
@@ -200,7 +205,9 @@ impl RelaySelector {
             history.has_followed_hint = std::mem::take(&mut history.has_hint);
         });
         self.search.attempt_count += 1;
-        self.attempts.push(Attempt::new(now, link, candidate, rank));
+        // A dead zone must not delay the viewer twice.
+        let started_at = self.find_spare_wait_start(&candidate.contact).unwrap_or(now);
+        self.attempts.push(Attempt::new(started_at, link, candidate, rank));
         true
     }
 

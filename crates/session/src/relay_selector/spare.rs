@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use blindrelay_proto::timeouts::{MAX_SEND_INTERVAL, SPARE_PING_DELAY};
-use blindrelay_proto::{ExchangeKey, Instant};
+use blindrelay_proto::{Contact, ExchangeKey, Instant};
 use blindrelay_transport::{Endpoint, LinkId};
 
 use super::answers::{Attempt, AttemptState};
@@ -22,10 +22,14 @@ const MAX_RANDOM_DELAY: Duration = Duration::from_millis(2500);
 const MAX_LAG: Duration = MAX_SEND_INTERVAL.saturating_mul(2);
 /// It closes the link after this silence. A page would otherwise reopen its session to a dead relay, for a penalty.
 const SILENCE_TIMEOUT: Duration = SPARE_PING_DELAY.saturating_add(Duration::from_millis(1500));
+/// It tries a relay again this long after a failure. Each further point of the relay's penalty doubles that.
+const RETRY_DELAY: Duration = Duration::from_secs(60);
 /// In a zone of more relays it has none. A crowd spreads there, and needs current greetings to do that evenly.
 const MAX_ZONE_RELAY_COUNT: usize = 3;
 /// Nor has it one for this long after its path was overloaded or narrow. The pings and handshakes would displace media.
 const PAUSE_DURATION: Duration = Duration::from_secs(20);
+/// A relay that has restarted answers only a handshake, which starts once a replacement has waited this long.
+pub(super) const HANDSHAKE_DELAY: Duration = Duration::from_millis(100);
 /// The time between two probes of the spare link, and between two checks for their answer.
 const PROBE_INTERVAL: Duration = Duration::from_millis(70);
 const ANSWER_CHECK_INTERVAL: Duration = Duration::from_millis(10);
@@ -80,7 +84,7 @@ impl RelaySelector {
                     && now <= link.monitor.last_progress + MAX_LAG
                     && now >= self.spare.pause_end
                     && self.is_zone_small()
-                    && self.candidates.entries.iter().any(|entry| self.is_spare_candidate(entry))
+                    && self.candidates.entries.iter().any(|entry| self.is_spare_candidate(now, entry))
             };
             link.monitor.is_proven()
                 && link.is_sound()
@@ -90,12 +94,12 @@ impl RelaySelector {
         self.is_viewer() && self.candidates.relay_count > 1 && !self.has_spare() && self.selected_links().any(is_due)
     }
 
-    /// A nearby viewer takes a relay of its zone that has never failed it, and that knows its address already.
-    pub(super) fn is_spare_candidate(&self, Entry { candidate, rank, history }: &Entry) -> bool {
+    /// A nearby viewer takes a relay of its zone that has not failed it lately, and that knows its address already.
+    pub(super) fn is_spare_candidate(&self, now: Instant, Entry { candidate, rank, history }: &Entry) -> bool {
         self.has_distant_link()
             || (*rank == 0
                 && history.last_attempt.is_some()
-                && history.penalty == 0
+                && (history.penalty == 0 || now >= history.last_failure + RETRY_DELAY * (1 << (history.penalty - 1)))
                 && self.links.iter().all(|link| link.key() != candidate.contact.key))
     }
 
@@ -116,6 +120,13 @@ impl RelaySelector {
         (self.spare.new_link, self.spare.probes) = (Some((link, relay)), None);
         endpoint.send(link, &Message::KeepOpen);
         endpoint.set_ping_delay(link, if self.has_distant_link() { IDLE_PING_DELAY } else { SPARE_PING_DELAY });
+    }
+
+    /// Returns since when the replacement has waited for the spare link to `contact`, if it does.
+    pub(super) fn find_spare_wait_start(&self, contact: &Contact) -> Option<Instant> {
+        let is_awaited =
+            |it: &&Attempt| matches!(it.state, AttemptState::AwaitedSpare) && it.candidate.contact == *contact;
+        self.attempts.iter().find(is_awaited).map(|attempt| attempt.started_at)
     }
 
     /// Returns when the spare link next needs a check.
@@ -161,27 +172,18 @@ impl RelaySelector {
             endpoint.send_ping(link);
         }
         let attempt = &self.attempts[index];
-        let has_failed = match (&attempt.state, is_silent) {
-            (_, true) if has_answered => {
-                new_attempt.answered_at = Some(now);
-                self.attempts[index] = new_attempt;
-                false
+        match (&attempt.state, is_silent) {
+            (_, true) if has_answered => new_attempt.answered_at = Some(now),
+            // The cause may be a restart or the own link, so the handshake that has started meanwhile judges the relay.
+            (AttemptState::AwaitedSpare, true) => return !self.is_overdue(now, attempt),
+            (_, true) => new_attempt.state = AttemptState::AwaitedSpare,
+            (_, false) if now >= status.last_received + SILENCE_TIMEOUT => {
+                self.record_failure(now, candidate.contact, false);
+                return false;
             }
-            // A relay that has restarted answers only a handshake.
-            (AttemptState::AwaitedSpare, true) => self.is_overdue(now, attempt),
-            (_, true) => {
-                new_attempt.state = AttemptState::AwaitedSpare;
-                self.attempts[index] = new_attempt;
-                false
-            }
-            (_, false) => {
-                self.attempts[index].state = AttemptState::Spare;
-                now >= status.last_received + SILENCE_TIMEOUT
-            }
-        };
-        if has_failed {
-            self.record_failure(now, candidate.contact, false);
+            (_, false) => new_attempt.state = AttemptState::Spare,
         }
-        !has_failed
+        self.attempts[index] = new_attempt;
+        true
     }
 }

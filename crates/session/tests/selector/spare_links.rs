@@ -79,3 +79,30 @@ fn viewer_in_a_zone_of_four_relays_has_no_spare_link() {
         assert_eq!(start_viewer(relay_count, 1).0.selector.links().count(), expected_link_count);
     }
 }
+
+#[test]
+fn spare_link_to_a_restarted_relay_delays_the_failover_by_one_round_and_keeps_the_viewer_in_its_zone() {
+    for seed in SEEDS {
+        let (mut network, index) = start_viewer(2, seed);
+        // The relay forgets its links, and nothing tells the viewer.
+        network.relays[1 - index].endpoint.close_all();
+        let mut outbox = blindrelay_proto::Outbox::default();
+        blindrelay_proto::Node::advance(&mut network.relays[1 - index].endpoint, network.now, &mut outbox);
+        network.relays[index].is_running = false;
+        network.run_for_ms(1500);
+        assert_eq!(network.get_healthy_relays(), [1 - index]);
+        assert!(network.max_gap <= Duration::from_millis(600), "max_gap = {:?}", network.max_gap);
+    }
+}
+
+#[test]
+fn spare_link_returns_after_an_outage_of_the_own_link() {
+    for (seed, (outage_ms, recovery_ms)) in SEEDS.zip([(800, 25_000), (3500, 125_000)].into_iter().cycle()) {
+        let (mut network, _) = start_viewer(2, seed);
+        network.set_own_link(create_profile(100.0, 40.0));
+        network.run_for_ms(outage_ms);
+        network.set_own_link(create_profile(0.0, 40.0));
+        network.run_for_ms(recovery_ms);
+        assert_eq!(network.selector.links().count(), 2, "outage_ms = {outage_ms}");
+    }
+}

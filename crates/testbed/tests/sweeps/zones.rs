@@ -61,10 +61,11 @@ fn audio_resumes_within_2500_ms_at_the_last_relay_of_a_zone() {
     }
 }
 
+/// About one seed of 40 fails.
 #[test]
 #[should_panic(expected = "video resumes late")]
 fn video_resumes_within_3_s_at_the_last_relay_of_a_zone() {
-    for seed in 1..=40 {
+    for seed in 1..=400 {
         let report =
             simulate(&Scenario { seed, ..Scenario::parse(LAST_RELAY).unwrap() }, &FaultConfig::default()).report;
         assert!(report.viewers.total.video_resume_ms.max <= Some(3000), "video resumes late:\n{report}");
