@@ -90,6 +90,13 @@ of its time, and its figures are not updated. The [docs](../README.md#documentat
 | [capacity-of-0.2.0](capacity-of-0.2.0.md) | Capacities on Zen 5, and against moq-relay |
 | [release-figures](release-figures.md) | The figures of 0.1.0 that were not measured again |
 | [floods](floods.md) | Which floods viewers survive |
+| [bulk-removals](bulk-removals.md) | Bursts and bulk removals |
+| [failure-detection](failure-detection.md) | Detecting a dead relay |
+| [join-round-trips](join-round-trips.md) | The round trips of a join |
+| [last-relay](last-relay.md) | What a resumption costs a zone's last relay |
+| [restart-round-trips](restart-round-trips.md) | The round trips of a publisher's restart |
+| [resuming-feeds](resuming-feeds.md) | The video of a resuming feed |
+| [steady-capacity](steady-capacity.md) | The steady state of a full relay thread |
 
 ## Media and hosts
 
@@ -428,7 +435,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-restored-key-in-place](bug-restored-key-in-place.md) | A backup that overwrote a roster node's key hid the loss of its database |
 | [bug-shared-screen-shows-desk](bug-shared-screen-shows-desk.md) | A shared screen showed the desk's other sources |
 | [bug-site-logs-tickets](bug-site-logs-tickets.md) | The shipped site logged working tickets |
-| [bug-stale-narrow-standby](bug-stale-narrow-standby.md) | A standby that once seemed narrow costs a move its video (open) |
+| [bug-stale-narrow-standby](bug-stale-narrow-standby.md) | A standby that once seemed narrow costs a move its video |
 | [bug-stalled-reader-gets-stale-frames](bug-stalled-reader-gets-stale-frames.md) | A stalled reader of `--output -` got frames older than P4's window |
 | [bug-status-without-evidence](bug-status-without-evidence.md) | `status` took a lack of evidence for a result |
 | [bug-studio-claims-remote-results](bug-studio-claims-remote-results.md) | The studio reported its own actions as what the audience got |
@@ -442,6 +449,20 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-waiting-caller-ends-call](bug-waiting-caller-ends-call.md) | A waiting caller ended an interrupted call |
 | [bug-waiting-studio-takes-over](bug-waiting-studio-takes-over.md) | A waiting studio went on air when the other one reloaded |
 | [bug-audience-counted-twice](bug-audience-counted-twice.md) | A relay with two sources was counted twice |
+| [bug-carrier-notice-lost-at-exit](bug-carrier-notice-lost-at-exit.md) | A short command could exit before it named its carrier |
+| [bug-dialog-stops-video](bug-dialog-stops-video.md) | A native dialog stopped a page's video |
+| [bug-distributor-dies-during-outage](bug-distributor-dies-during-outage.md) | Viewers waited for a distributor that had died during the publisher's outage |
+| [bug-distributors-tried-in-series](bug-distributors-tried-in-series.md) | A viewer reached its last distributor only after 5.4 s |
+| [bug-early-reservation-repeats-number](bug-early-reservation-repeats-number.md) | An early reservation repeated its predecessor's number |
+| [bug-feed-waits-for-previous-cache](bug-feed-waits-for-previous-cache.md) | A new feed waited for the cache index of the previous call |
+| [bug-link-outlasts-ticket](bug-link-outlasts-ticket.md) | A link outlasted its subscriber's ticket |
+| [bug-lost-keyframes-at-egress-limit](bug-lost-keyframes-at-egress-limit.md) | Viewers lost keyframes at a relay's egress limit |
+| [bug-own-queues-end-slow-start](bug-own-queues-end-slow-start.md) | Viewers of another zone lost their video for their own links' queues |
+| [bug-pause-taken-for-overload](bug-pause-taken-for-overload.md) | A relay took a change of address for an overload |
+| [bug-proofs-after-a-pause](bug-proofs-after-a-pause.md) | A publisher that resumed sent each viewer up to 50 clock proofs |
+| [bug-silence-ends-without-packet](bug-silence-ends-without-packet.md) | A dead link recovered without a packet, and a live one seemed dead |
+| [bug-slow-handshake-exempts-crowd](bug-slow-handshake-exempts-crowd.md) | One slow handshake made a relay read every joiner's acknowledgements |
+| [bug-publisher-misjudges-bottleneck](bug-publisher-misjudges-bottleneck.md) | Three faults of a publisher at a bottleneck |
 
 ## Ground work for 0.4.0
 

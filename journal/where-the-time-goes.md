@@ -160,3 +160,8 @@ Both ran once with seed 9400, on 34 of 40 Zen 5 machines, with a generator lag o
 
 So the fixes changed no phase, and the waits are those of the second table: a failover is 368 ms of detection, 96 of the link and 261 until the first frame, and relays skipped the cached video for 5,806 of its 6,637 viewers.
 The one viewer's generator lagged by 0.8 to 0.9 s just then, and the run counted 13 stale bundles. That fits [a pause that looks like a restored snapshot](bug-paused-receiver-skips-frames.md), but I did not trace it.
+
+## After the speed work
+
+**The question** is whether the night at full size meets the targets for joins, failovers, the ingest relay's death, the restart and a burst of removals. Each change was measured with at most a few thousand viewers,
+so none has met 60 relays with 40,000 spare links, or 40,000 clock requests during an outage. 0.4.0 and the new code alternate on the same machines, with the next three seeds that leave each zone a relay.

@@ -109,7 +109,12 @@ pub fn parse_cli_input(input: &[u8]) -> bool {
     let mut parser = blindrelay::media::framing::FrameParser::default();
     parser.push_bytes(input);
     let filters = ["Name!=Bo".parse().unwrap()];
-    let options = spreadsheet::ReadOptions { column: Some("Contact"), filters: &filters, checks_status: true };
+    let options = spreadsheet::ReadOptions {
+        column: Some("Contact"),
+        filters: &filters,
+        checks_status: true,
+        requires_all_rows: true,
+    };
     let is_valid = |spreadsheet: spreadsheet::Spreadsheet| spreadsheet.invalid_rows.is_empty();
     let results = [
         spreadsheet::parse_spreadsheet(text, &spreadsheet::ReadOptions::default()).is_ok_and(is_valid),
