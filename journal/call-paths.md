@@ -92,15 +92,22 @@ first round of handshakes had two, and to 794 ms with pings of the standby. A th
 
 ## The tail of a failover
 
-`calls_resume_within_800_ms_after_a_sixth_of_the_relays_die` lets 2 of 20 seeds miss, but 29 of 160 do, and 15 of 80 did before the speed work. So its result depends on the draw. Twelve traced seeds showed two causes, about equally often:
+`calls_resume_within_800_ms_after_a_sixth_of_the_relays_die` lets 2 of 20 seeds miss, but 29 of 160 did, and 15 of 80 before the speed work. So it had passed by chance.
 
-- The relay and the standby die together. The source reaches a new relay before the reporter, is told that the reporter is absent, and tries another, at times the dead standby.
-- The move takes 0.3 s, and the first new frame needs 0.5 s more. It follows the replay across two hops with up to 20% loss.
+The first new frame follows the replay across two hops. An idle link's rate follows its few short trains, which jitter slows, so the replay drained at little more than the media's rate.
+Both hops now start a move of video from `CALL_REPLAY_RATE`, unless the link has met a limit.
 
-| Attempt | Seeds of 160 that miss |
+| Attempt | Seeds that miss |
 | --- | --- |
-| None | 29 |
-| The new link starts from the previous one's loss estimate | 25 |
-| No move to a relay that has not been heard since the failure | 32 |
+| None | 29 of 160 |
+| The new link starts from the previous one's loss estimate | 25 of 160 |
+| The same, and the relay assumes 20% loss | 17 of 100 |
+| No move to a relay that has not been heard since the failure | 32 of 160 |
+| The same, and a source waits 250 ms for the reporter at its new relay | 19 of 100 |
+| The higher rate only at the party, or only at the relay | 6 and 5 of 80 |
+| The higher rate at both, which was kept | 5 of 160 |
 
-Neither difference exceeds the noise, so neither was kept.
+**Cost.** With every party on 1.2 Mbit/s and a queue of 100 ms, 15 of 40 seeds deliver 99.9% of the audio instead of 18, and 7 deliver 99.5% of the video instead of 10. The worst seed's audio fell from 99.3 to 98.9%.
+Such calls miss the 800 ms on 34 or 35 of those seeds either way.
+
+When the relay and the standby die together, the source can still reach a new relay before the reporter, and then try the dead standby.

@@ -30,3 +30,7 @@ pub use relay_selector::{Candidate, RelaySelector, SelectorEvent, SelectorRole, 
 pub use stream_cache::{Hold, get_cache_share};
 pub use stream_monitor::{Delivery, StreamMonitor, VideoNeed};
 pub use train::send_train;
+
+/// The bytes per second from which a link starts when a call's video moves to it. Jitter slows the few short trains of
+/// an idle link, and at their rate the replay would delay the live frames for about half a second.
+pub const CALL_REPLAY_RATE: u32 = 600_000;

@@ -285,7 +285,7 @@ impl CallNode {
         let can_send_early = self.sender.has_had_link() && !self.sender.is_move_planned(now.instant);
         let early_link = self.paths.get_current().filter(|_| can_send_early).map(|path| path.link);
         let media_link = link.or(early_link).filter(|_| !is_suspended);
-        self.sender.set_link(now.instant, media_link, self.last_frame, &self.session, &self.connection);
+        self.sender.set_link(now.instant, media_link, self.last_frame, &self.session, &mut self.connection);
         if let Some(address) = self.connection.get_address(link).filter(|address| self.relay != Some(*address)) {
             self.relay = Some(address);
             self.session.record_path_change();

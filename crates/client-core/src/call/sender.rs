@@ -7,8 +7,8 @@ use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::timeouts::MAX_RESUME_DURATION;
 use blindrelay_proto::{BitrateEstimator, Instant, StreamId, Track};
 use blindrelay_session::message::Start;
-use blindrelay_session::{Fanout, KeyframeRequests, RenditionRequest};
-use blindrelay_transport::LinkId;
+use blindrelay_session::{CALL_REPLAY_RATE, Fanout, KeyframeRequests, RenditionRequest};
+use blindrelay_transport::{LinkId, MAX_NARROW_RATE};
 
 use super::audio_budget::AudioBudget;
 use super::renditions::RenditionSelector;
@@ -223,7 +223,7 @@ impl MediaSender {
         link: Option<LinkId>,
         last_frame: Instant,
         session: &CallSession,
-        connection: &RelayConnection,
+        connection: &mut RelayConnection,
     ) {
         if link == self.link {
             return;
@@ -248,6 +248,10 @@ impl MediaSender {
             _ => Duration::ZERO,
         };
         tracing::debug!(?link, ?age, is_narrow, "the call's media moved");
+        if !is_narrow && !is_slow && !self.is_starting(now) && self.outgoing.fanout.get_offered_rate() > MAX_NARROW_RATE
+        {
+            connection.endpoint.apply_rate_hint(link, CALL_REPLAY_RATE);
+        }
         self.start_time.get_or_insert(now);
         let start = Start::Recent(age.max(MIN_BUNDLE_INTERVAL).as_millis() as u16 + 1);
         if is_narrow {

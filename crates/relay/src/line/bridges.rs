@@ -7,7 +7,7 @@ use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::timeouts::STANDBY_PING_DELAY;
 use blindrelay_proto::{Bundle, Instant, StreamId};
 use blindrelay_session::message::{Message, Start};
-use blindrelay_session::{Fanout, MessageEndpoint};
+use blindrelay_session::{CALL_REPLAY_RATE, Fanout, MessageEndpoint};
 use blindrelay_transport::{Endpoint, LinkId, RateLimit};
 use bytes::Bytes;
 
@@ -87,8 +87,8 @@ impl Direction {
     }
 
     /// Starts the feed anew, with a probe before the video if the link did not carry that last time, or is narrow.
-    /// The `carried_rate` that the receiver has stated overrides both.
-    fn start_feed(&mut self, now: Instant, carried_rate: u32, endpoint: &mut Endpoint) {
+    /// The `carried_rate` that the receiver has stated overrides both. `is_video_move` says that a running call's video moves here.
+    fn start_feed(&mut self, now: Instant, carried_rate: u32, is_video_move: bool, endpoint: &mut Endpoint) {
         self.last_status = None;
         endpoint.discard_limits(self.receiver, carried_rate.into());
         match endpoint
@@ -96,7 +96,12 @@ impl Direction {
             .is_some_and(|status| status.is_congested || status.narrow_rate.is_some())
         {
             true => self.fanout.subscribe_with_probing(now, self.receiver, Start::Recent(0)),
-            false => self.fanout.subscribe(now, self.receiver, Start::Recent(0)),
+            false => {
+                if is_video_move {
+                    endpoint.apply_rate_hint(self.receiver, CALL_REPLAY_RATE);
+                }
+                self.fanout.subscribe(now, self.receiver, Start::Recent(0));
+            }
         }
     }
 }
@@ -239,9 +244,10 @@ impl Bridges {
         let now = context.now.instant;
         context.call_load.record_bundle();
         if direction.last_bundle.replace(now).is_none_or(|time| now >= time + PAUSE_DURATION) {
-            direction.feed_start = now;
+            let was_standby = now >= std::mem::replace(&mut direction.feed_start, now) + PAUSE_DURATION;
+            let is_video_move = was_standby && bundle.frames().any(|(header, _)| header.layer > 0);
             let carried_rate = self.carried_rates.get(&direction.receiver).copied().unwrap_or(0);
-            direction.start_feed(now, carried_rate, context.endpoint);
+            direction.start_feed(now, carried_rate, is_video_move, context.endpoint);
         }
         direction.fanout.append(now, bytes.clone(), &bundle, None);
         let is_adaptive = context.endpoint.get_status(link).is_some_and(|status| status.receives_adaptive_media);
