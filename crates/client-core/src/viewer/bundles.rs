@@ -135,6 +135,10 @@ impl ViewerNode {
             "a bundle arrived"
         );
         if is_deferred && self.reorder_buffer.insert(now.instant, &bytes) {
+            // On a narrow link, the next bundle may arrive a second after the wait for a keyframe has ended.
+            if let Some(deadline) = self.relay_monitor.get_keyframe_deadline(now.instant) {
+                self.reorder_buffer.limit_hold(deadline);
+            }
             return;
         }
         // The pictures before a joiner's first keyframe are undecodable, so the relay has omitted them.

@@ -148,10 +148,15 @@ impl RelayMonitor {
         is_deferred
     }
 
+    /// Returns until when a joiner waits for a keyframe, if it still does.
+    pub fn get_keyframe_deadline(&self, now: Instant) -> Option<Instant> {
+        self.keyframe_deadline.filter(|deadline| now < *deadline)
+    }
+
     /// Returns whether a join would start without video at the bundle `bytes`, while a keyframe may still come with the
     /// backfill or from another relay.
     fn awaits_keyframe(&mut self, now: Instant, bytes: &[u8], selector: &mut RelaySelector) -> bool {
-        if Some(now) >= self.keyframe_deadline {
+        if self.get_keyframe_deadline(now).is_none() {
             return false;
         }
         let Ok(bundle) = Bundle::decode(bytes) else { return false };
@@ -305,6 +310,8 @@ impl RelayMonitor {
 
     /// Ends the trials of a join in favour of the link that brought the keyframe or completed the first frame.
     pub fn finish_join(&mut self, now: Instant, connection: &mut RelayConnection) {
+        // A keyframe that precedes the accepted audio is useless (I6), so it must not end the join again for another link.
+        self.keyframe_deadline = None;
         let selector = &connection.selector;
         let is_on_trial = |link: &LinkId| selector.is_proven(*link) && !selector.is_selected(*link);
         if let Some(supplier) = self.last_supplier.filter(is_on_trial) {

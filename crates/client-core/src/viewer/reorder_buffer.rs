@@ -55,6 +55,11 @@ impl ReorderBuffer {
         true
     }
 
+    /// Releases the bundles that are held now at `deadline` at the latest.
+    pub fn limit_hold(&mut self, deadline: Instant) {
+        self.bundles.iter_mut().for_each(|held| held.release_time = held.release_time.min(deadline));
+    }
+
     /// Returns whether a held bundle that precedes `next_bundle` satisfies `predicate`.
     pub fn has_earlier_bundle(&self, next_bundle: &Bundle<'_>, predicate: impl Fn(&Bundle<'_>) -> bool) -> bool {
         let next_position = (next_bundle.incarnation, next_bundle.get_first_sequence());

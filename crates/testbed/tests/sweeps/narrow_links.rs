@@ -77,3 +77,15 @@ fn at_most_2_percent_of_the_listeners_on_narrow_links_resume_late() {
     let late_counts: Vec<_> = (1..=6).into_par_iter().map(count_late).collect();
     assert!(late_counts.iter().sum::<u64>() <= 6 * 400 / 50, "late_counts is {late_counts:?}");
 }
+
+/// No relay can send the keyframe. The audio that waited for it must not also wait for the next bundle.
+#[test]
+fn joiner_on_a_narrow_link_plays_audio_as_soon_as_its_wait_for_a_keyframe_ends() {
+    let text = "name = 'join'\nseed = 1\nduration_s = 9\ncluster = { relay_count = 3, roster_count = 1 }
+        media.m = { audio_kbps = 32, video_kbps = 1200 }\nlink.s = { rtt_ms = 20 }
+        link.l = { loss_percent = 15, mean_burst_length = 2, rtt_ms = 120, bandwidth_kbps = 160 }
+        network = { backbone = 's', publisher = 's', clients = { l = 1 } }
+        broadcast = [{ name = 'b', media = 'm', ramp_s = 3, viewer_count = 10 }]
+        [expect]\n'viewers.join_ms.max' = { max = 2010 }";
+    assert_sweep_passes(text, &FaultConfig::default());
+}
