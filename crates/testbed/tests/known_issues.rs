@@ -4,6 +4,7 @@
 use blindrelay_testbed::report::{Report, Status};
 use blindrelay_testbed::scenario::Scenario;
 use blindrelay_testbed::sim::{FaultConfig, simulate, simulate_random};
+use rayon::prelude::*;
 
 const SEED_COUNT: u64 = 40;
 
@@ -74,9 +75,10 @@ fn listeners_on_narrow_links_resume_after_a_relay_failure() {
 }
 
 #[test]
-#[should_panic(expected = "P5 is violated")]
 fn viewers_resume_when_they_fill_the_last_relay_of_their_zone() {
-    assert_p5_holds(simulate_seeds(include_str!("known-issues/full-zone-survivor.toml")));
+    let scenario = Scenario::parse(include_str!("known-issues/full-zone-survivor.toml")).unwrap();
+    let simulate_seed = |seed| simulate(&Scenario { seed, ..scenario.clone() }, &FaultConfig::default()).report;
+    assert_p5_holds((1..=SEED_COUNT).into_par_iter().map(simulate_seed).collect::<Vec<_>>().into_iter());
 }
 
 #[test]
