@@ -36,3 +36,8 @@ arrived, with only its acknowledgements lost.
 
 The viewer knows, but only after its 1 s of repair. By then about 35 of the 60 pictures are sent, and the lowest rendition's keyframe has passed, so the picture would return no sooner. A stop would also look like a missing layer, and start a second
 subscription on a link that is losing packets. So a lost keyframe at a change of rendition still costs 2 s of pictures. It is now as rare at an egress limit as elsewhere.
+
+## Still open
+
+`zone-survivor` passed on 4 of 5 fresh seeds. On 57105, one viewer left 67 frames undecoded, and the slowest resumption took 2.3 s against the scenario's 2 s. The delay in the second after the failure was 1.3 s at p99.
+That run is not traced. The budget admits a resuming feed by its mean rate and ignores its backlog, which probably queues at the limit.

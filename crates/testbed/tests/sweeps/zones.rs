@@ -65,10 +65,22 @@ fn audio_resumes_within_2500_ms_at_the_last_relay_of_a_zone() {
 #[test]
 #[should_panic(expected = "video resumes late")]
 fn video_resumes_within_3_s_at_the_last_relay_of_a_zone() {
-    for seed in 1..=400 {
+    (1..401).into_par_iter().panic_fuse().for_each(|seed| {
         let report =
             simulate(&Scenario { seed, ..Scenario::parse(LAST_RELAY).unwrap() }, &FaultConfig::default()).report;
         assert!(report.viewers.total.video_resume_ms.max <= Some(3000), "video resumes late:\n{report}");
+    });
+}
+
+/// A keyframe follows this failure after 0.2 s, so the crowd needs it and everything since.
+#[test]
+#[should_panic(expected = "video is late")]
+fn no_viewer_lacks_video_for_3_s_if_a_keyframe_follows_the_failure() {
+    let scenario = Scenario::parse(&LAST_RELAY.replace("at_s = 9.3", "at_s = 9.8")).unwrap();
+    let find_miss =
+        |seed| simulate(&Scenario { seed, ..scenario.clone() }, &FaultConfig::default()).report.take_partial_miss();
+    if let Some(details) = (1..41).into_par_iter().find_map_any(find_miss) {
+        panic!("video is late: {details}");
     }
 }
 
