@@ -39,6 +39,6 @@ subscription on a link that is losing packets. So a lost keyframe at a change of
 
 ## Still open
 
-`zone-survivor` passed on 18 of 20 fresh seeds (57101 to 57120, the first five with an earlier build). On 57117, one resumption of the video took 3.6 s.
+`zone-survivor` passed on 18 of 20 fresh seeds (57101 to 57120, the first five with an earlier build). On 57117, P5 held, but `video_resume_ms`, which has no exemptions, reached 3.6 s.
 On 57105, one viewer left 67 frames undecoded, and the slowest resumption took 2.3 s against the scenario's 2 s. The delay in the second after the failure was 1.3 s at p99.
 Neither run is traced. The budget admits a resuming feed by its mean rate and ignores its backlog, which probably queues at the limit.

@@ -36,6 +36,7 @@ The budget still stops a new feed's rendition at once if it does not fit. In `zo
 | --- | --- |
 | `degraded-relay` keeps P5 on none of four seeds, before or after, with waits of up to 6 s. Most misses follow a loss of 50% at the ingest relay | That relay takes the loss for an overflow and soon sends only audio, so its viewers need up to 4 s to count enough packets. A search of 0.5 s and a keyframe follow. Three rules that kept the suspicion after a skipped block gained 0.1 s in most runs, and were dropped |
 | A last relay at 90% of its thread, with the spare links and the crowd's detection | 2 of 8 runs over four phases of the keyframes miss P5, by 13 periods without a picture and by 5 resumptions of up to 4.6 s. Both count 30 to 36 `layer_lowered`, and the others at most 14 |
+| `full-zone-survivor` | Of 40 seeds on each of three builds, one had a video resumption of 3,012 ms. It is not traced |
 | 200 kbit/s of video on 350 with 15% loss (2000007700195) | The video needs over 40 of the link's 44 kB/s, so no probe has its margin of a tenth |
 | Remote viewers with competing downloads (2000007700555), or whose route becomes 45 ms longer (2000009100926) | Each link shows a queue that it does not fill, exactly as a full link between the zones would. The video then stays off for at least 10 s |
 | A relay's own link is narrow or slow for some seconds | The relay lacks the video itself, and its children and viewers then need a comparison and a keyframe |

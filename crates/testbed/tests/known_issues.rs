@@ -74,11 +74,14 @@ fn listeners_on_narrow_links_resume_after_a_relay_failure() {
     assert_p5_holds(simulate_seeds(include_str!("known-issues/narrow-failover.toml")));
 }
 
+/// About one seed of 100 fails.
 #[test]
+#[should_panic(expected = "P5 is violated")]
 fn viewers_resume_when_they_fill_the_last_relay_of_their_zone() {
     let scenario = Scenario::parse(include_str!("known-issues/full-zone-survivor.toml")).unwrap();
     let simulate_seed = |seed| simulate(&Scenario { seed, ..scenario.clone() }, &FaultConfig::default()).report;
-    assert_p5_holds((1..=SEED_COUNT).into_par_iter().map(simulate_seed).collect::<Vec<_>>().into_iter());
+    let reports = (1..=10 * SEED_COUNT).par_bridge().map(simulate_seed);
+    assert_p5_holds(reports.find_any(|report| get_p5_status(report) == Status::Violated).into_iter());
 }
 
 #[test]

@@ -65,7 +65,7 @@ fn audio_resumes_within_2500_ms_at_the_last_relay_of_a_zone() {
 #[test]
 #[should_panic(expected = "video resumes late")]
 fn video_resumes_within_3_s_at_the_last_relay_of_a_zone() {
-    (1..401).into_par_iter().panic_fuse().for_each(|seed| {
+    (1..=400).par_bridge().panic_fuse().for_each(|seed| {
         let report =
             simulate(&Scenario { seed, ..Scenario::parse(LAST_RELAY).unwrap() }, &FaultConfig::default()).report;
         assert!(report.viewers.total.video_resume_ms.max <= Some(3000), "video resumes late:\n{report}");
