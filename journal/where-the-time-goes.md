@@ -165,3 +165,5 @@ The one viewer's generator lagged by 0.8 to 0.9 s just then, and the run counted
 
 **The question** is whether the night at full size meets the targets for joins, failovers, the ingest relay's death, the restart and a burst of removals. Each change was measured with at most a few thousand viewers,
 so none has met 60 relays with 40,000 spare links, or 40,000 clock requests during an outage. 0.4.0 and the new code alternate on the same machines, with the next three seeds that leave each zone a relay.
+
+Those six runs had starved hosts, so **the next question** is what the final code does on other machines, in one run with the next such seed.
