@@ -463,6 +463,9 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-silence-ends-without-packet](bug-silence-ends-without-packet.md) | A dead link recovered without a packet, and a live one seemed dead |
 | [bug-slow-handshake-exempts-crowd](bug-slow-handshake-exempts-crowd.md) | One slow handshake made a relay read every joiner's acknowledgements |
 | [bug-publisher-misjudges-bottleneck](bug-publisher-misjudges-bottleneck.md) | Three faults of a publisher at a bottleneck |
+| [bug-joiner-holds-audio](bug-joiner-holds-audio.md) | A joiner on a narrow link held its audio for too long |
+| [bug-lossy-remote-viewer-stays-without-video](bug-lossy-remote-viewer-stays-without-video.md) | A remote viewer with a lossy link stayed without video |
+| [bug-trial-closed-for-slow-ingest](bug-trial-closed-for-slow-ingest.md) | A publisher closed its trial for an ingest relay that had become slow |
 
 ## Ground work for 0.4.0
 

@@ -197,6 +197,11 @@ impl LinkMonitor {
         self.find_lasting_defect().is_some_and(|defect| defect.reason == FailoverReason::MissingLayer)
     }
 
+    /// Returns whether the link's round trip exceeds `rtt` by far.
+    pub fn is_slower_than(&self, rtt: Duration) -> bool {
+        self.status.rtt > (rtt * 2).max(rtt + MAX_SEND_INTERVAL)
+    }
+
     fn has_heavy_loss(&self) -> bool {
         self.losses.iter().any(LossDetector::is_heavy)
     }
@@ -325,7 +330,7 @@ impl LinkMonitor {
             return None;
         }
         // A queue of the own link would delay both links alike.
-        let is_slower = self.status.rtt > (other.status.rtt * 2).max(other.status.rtt + MAX_SEND_INTERVAL);
+        let is_slower = self.is_slower_than(other.status.rtt);
         // A link without media that has a queue shares it with this link, whose loss is then the own link's overflow.
         let shares_queue = self.stall_timeout.is_none() && other.status.rtt > other.status.base_rtt + PING_INTERVAL;
         // An overflow of a publisher's uplink ends when its rate falls, and the few packets after that hardly lower the estimate.

@@ -30,11 +30,15 @@ impl RelaySelector {
         if self.selected_links().any(|link| link.monitor.degradation.is_some()) {
             self.comparison_backoff.record_cause(now);
         }
+        // A publisher needs seconds to measure the loss of a link that answers again, and every viewer waits for a new trial.
+        let retains_trial = self.role == SelectorRole::Publisher
+            && matches!(self.search.goal, Some(Goal::Replacement | Goal::Comparison));
         let needs_comparison = |ActiveLink { monitor, .. }: &ActiveLink| {
             let is_degraded =
                 if self.is_viewer() { monitor.is_lastingly_degraded(now) } else { monitor.degradation.is_some() };
             (is_degraded && self.comparison_backoff.is_due(now))
                 || (has_trial && (monitor.degradation.is_some() || monitor.has_defect()))
+                || (has_trial && retains_trial && monitor.is_slower_than(monitor.status.base_rtt))
         };
         let rank_limit = self.selected_links().map(|link| link.rank).max().unwrap_or(0);
         let goal = if self.selected_links().filter(|link| !link.needs_replacement()).count() < self.get_needed_count() {
