@@ -123,3 +123,32 @@ One run each at `522c5ad8`, with four at once on Zen 3. The model of the kernel 
 
 Without the offload, the kernel handles each datagram by itself, and our changes matter little. With 900 viewers on the busy Zen 4 guest, three alternating runs cost 718 to 776 µs
 for a viewer-second, against 791 to 904 for 0.3.0. With the offload they cost 555 to 615 against 616 to 696, at a short send interval. Each version missed the bound on delay in one of its six runs.
+
+## 018089aa against 0.4.0
+
+One Zen 3 guest with 32 vCPUs ran two searches at once, on 16 CPUs each, and the versions alternated. Failed counts are in parentheses, in the order of the search.
+`capacity-failover` has two relays of one thread each, 100 calls and nine browsers in ten viewers, and kills the busier relay.
+
+| Load | Version | Round 1 | Round 2 | Round 3 |
+| --- | --- | --- | --- | --- |
+| The vCPUs' wait for the host, s | 0.4.0; new | 58; 24 | 4; 19 | **988; 473** |
+| `capacity-browser` | 0.4.0 | (3,300) (2,750) 2,500 2,600 | (3,300) 2,750 3,000 (3,150) | (3,300) (2,750) 2,500 (2,600) |
+| | New | (3,300) 2,750 3,000 3,150 | (3,300) (2,750) 2,500 2,600 | (3,300) (2,750) 2,500 (2,600) |
+| `capacity-lossy` | 0.4.0 | (5,150) 4,400 4,750 | 5,150 (6,000) 5,550 | (5,150) 4,400 (4,750) |
+| | New | 5,150 (6,000) (5,550) | 5,150 (6,000) (5,550) | (5,150) 4,400 4,750 |
+| `capacity-calls` | 0.4.0 | 1,100 (1,300) 1,200 | 1,100 (1,300) 1,200 | (1,100) 950 1,000 |
+| | New | 1,100 (1,300) 1,200 | 1,100 (1,300) 1,200 | 1,100 (1,300) 1,200 |
+| `capacity-failover` | 0.4.0 | 2,600 (3,200) (2,900) (2,750) | (2,600) 2,100 (2,350) 2,200 | (2,600) (2,100) (1,900) (1,800) |
+| | New | (2,600) 2,100 2,350 2,450 | 2,600 (3,200) 2,900 3,050 | 2,600 (3,200) (2,900) (2,750) |
+| Its resumptions with 2,200 viewers: p50 / p99 / longest, ms | 0.4.0 | (929 / 1,431 / 1,503) | 953 / 1,431 / 1,531 | (1,141 / 1,893 / 2,097) |
+| | New | 368 / 700 / 810 | 385 / 701 / 811 | 309 / 667 / 835 |
+| Those of the video | 0.4.0 | 1,059 / 1,567 / 1,719 | 989 / 1,593 / 1,669 | 1,283 / 9,231 / 9,399 |
+| | New | 368 / 712 / 1,394 | 385 / 715 / 1,171 | 309 / 997 / 1,139 |
+| `light-load`: p50 / p99 in ms, cores | 0.4.0 | 6 / 13, 0.16 | 7 / 15, 0.17 | 7 / 15, 0.19 |
+| | New | 8 / 15, 0.19 | 7 / 14, 0.18 | 6 / 13, 0.18 |
+
+The generator was at most 7 ms late at p99, except for 0.4.0 in round 3, with up to 13 ms. Each of the five failed counts of the new version in `capacity-failover` missed the bound on the delivered share, and also one of P5.
+The first of them, 2,600, passed in both other rounds. Neither these failures nor the join of over 3 s that failed 2,600 browsers in round 3 were traced. Such a join also failed three runs of 0.4.0.
+
+By the medians, `capacity-browser` gained nothing, against a target of 1.25 times, and `capacity-failover` 1.18 times, against 1.4. The rounds of one version differ by more than that.
+[The steady state](steady-capacity.md) and [the last relay](last-relay.md) say what stands in the way.

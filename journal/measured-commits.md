@@ -4,6 +4,7 @@
 
 | Figures | Commit |
 | --- | --- |
+| Capacity against 0.4.0 | `018089aa` and `c768cd10` |
 | Browser viewers in two searches at once, their failover, and veth; against SRS | `522c5ad8`; about `a495407b` |
 | Browser viewers in four searches at once, native viewers, and delay against load | `622bc0f4` with the change of `4266c4a5` |
 | Eight threads; commands | `6f22150e` with that change; `4266c4a5` |

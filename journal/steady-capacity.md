@@ -2,9 +2,11 @@
 
 **Problem.** One thread should hold 1.25 times the viewers of 0.4.0 (`c768cd10`) in `capacity-browser`.
 
-**Result.** Missed so far. Without the added redundancy, 3,700 viewers took 0.78 cores beside 0.4.0 with 3,200 on 0.77, and their worst links' p99 was 490 ms against 412. So the gain is 10 to 15%.
+**Result.** Missed. [Three searches on Zen 3](capacity-limits.md#018089aa-against-040) show no gain: 3,150, 2,600 and 2,500 viewers, against 2,600, 3,000 and 2,500. On Zen 5 the gain is about 10 to 15%, from two pairs of runs and no search.
+In the second, 3,700 viewers took 0.78 cores beside 0.4.0 with 3,200 on 0.77, and their worst links' p99 was 490 ms against 412.
+I made no profile on Zen 3. There 0.4.0 already used `ring`, and the kernel and the ciphers take [two thirds of the thread](browser-capacity.md#the-roofline), which nothing here reduces.
 
-All figures are from a Zen 5 guest with 32 vCPUs, whose other 20 were saturated by builds and simulations. Its speed drifted by about 15% within minutes: 0.4.0 passed 3,700 viewers in one run,
+All other figures are from a Zen 5 guest with 32 vCPUs, whose other 20 were saturated by builds and simulations. Its speed drifted by about 15% within minutes: 0.4.0 passed 3,700 viewers in one run,
 and a faster build failed them in another. So a comparison is a **pair** of runs at the same time, each with one CPU for the relay and five for the load. From 3,700 viewers on, such a generator is 30 to 50 ms late at p99.
 
 ## Where the time goes
