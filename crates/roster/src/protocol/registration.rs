@@ -116,6 +116,9 @@ pub struct Registration {
     announced: Option<(Incarnation, Instant)>,
     /// The nodes that have answered a probe that was sent after that announcement.
     replied: SlotSet,
+    /// When the owner last allowed the takeover, and the nodes that have answered a probe of that time or later.
+    takeover_time: Instant,
+    current_reads: SlotSet,
     /// By slot, when the node's latest reply arrived, if that reported the channel as vacant.
     vacancy_times: Vec<Option<Instant>>,
     /// Whether the publisher sends test data, and so replaces no publisher of media.
@@ -155,6 +158,8 @@ impl Registration {
             node_count,
             state: RegistrationState::Pending,
             replied: SlotSet::default(),
+            takeover_time: Instant::ZERO,
+            current_reads: SlotSet::default(),
             reported_incarnations: vec![None; node_count],
             highest: None,
             highest_foreign: None,
@@ -195,7 +200,9 @@ impl Registration {
 
     /// Allows the registration to write.
     pub fn start(&mut self, now: Now, takeover: Takeover) {
-        self.takeover = Some(takeover);
+        if self.takeover.replace(takeover) != Some(takeover) {
+            (self.takeover_time, self.current_reads) = (now.instant, SlotSet::default());
+        }
         self.start_early_write(now, takeover);
         self.update_attempt(now);
     }
@@ -240,6 +247,7 @@ impl Registration {
     pub fn set_membership(&mut self, membership: MembershipHash, node_count: usize) {
         self.membership = membership;
         self.node_count = node_count;
+        self.current_reads = SlotSet::default();
         self.replied = SlotSet::default();
         self.reported_incarnations = vec![None; node_count];
         self.vacancy_times = vec![None; node_count];
@@ -261,6 +269,9 @@ impl Registration {
     pub fn handle_probe_reply(&mut self, now: Now, slot: usize, send_time: Instant, reply: &ProbeReply) {
         if self.announced.is_some_and(|(_, time)| time < send_time) {
             self.replied.set(slot, true);
+        }
+        if send_time >= self.takeover_time {
+            self.current_reads.set(slot, true);
         }
         self.reply_times[slot] = Some(now.instant);
         if reply.incarnation > self.highest.max(self.get_incarnation()) {
@@ -395,7 +406,11 @@ impl Registration {
             return;
         }
         let can_complete = is_immediate || self.is_vacant(now.instant, self.get_incarnation());
+        // The reservation would overwrite the number of a publisher that has replaced the predecessor since an older read.
+        let needs_read =
+            is_immediate && self.waits_for_end() && self.current_reads.len() < get_majority(self.node_count);
         match &mut self.attempt {
+            None if needs_read => {}
             Some(attempt) if attempt.is_stored(self.node_count) && can_complete => {
                 let incarnation = attempt.incarnation;
                 self.state = RegistrationState::Completing;
@@ -510,5 +525,33 @@ fn early_write_takes_no_number_that_a_node_acknowledges_for_a_second_key() {
         }
         let expected = Incarnation { number: 8, signing_key: VerifyingKey([2; 32]) };
         assert_eq!(registration.state(), RegistrationState::Registered(expected), "has_read = {has_read}");
+    }
+}
+
+#[test]
+fn successor_replaces_its_predecessor_only_after_a_read_that_follows_its_start() {
+    use blindrelay_proto::{Entropy, Identity, Role};
+
+    for (current_number, expects_write) in [(3, true), (7, false)] {
+        let create_now = |time_ms: u64| Now { instant: Instant::from_micros(time_ms * 1000), wall: UnixTime(7) };
+        let (channel, identity) = (StreamId([1; 16]), Identity::generate(&mut Entropy::from_seed(1)));
+        let signer = Signer::issue(&identity, identity.clone(), Role::Publisher(channel), UnixTime(u64::MAX));
+        let mut registration = Registration::new(signer, channel, VerifyingKey([2; 32]), MembershipHash([0; 16]), 1);
+        let create_reply = |number| ProbeReply {
+            nonce: 0,
+            manifest: Default::default(),
+            incarnation: Some(Incarnation { number, signing_key: VerifyingKey([1; 32]) }),
+            is_vacant: false,
+            has_media: true,
+            is_superseded: false,
+            page: None,
+        };
+        let [before, start, after] = [10_000, 10_050, 10_100].map(create_now);
+        registration.handle_probe_reply(before, 0, before.instant, &create_reply(3));
+        registration.start(start, Takeover::AfterEnd { predecessor_number: Some(3) });
+        registration.handle_probe_reply(start, 0, before.instant, &create_reply(3));
+        assert!(registration.poll_request().is_none());
+        registration.handle_probe_reply(after, 0, after.instant, &create_reply(current_number));
+        assert_eq!(registration.poll_request().is_some(), expects_write, "current_number = {current_number}");
     }
 }
