@@ -8,11 +8,12 @@
 | Browser viewers in two searches at once, their failover, and veth; against SRS | `522c5ad8`; about `a495407b` |
 | Browser viewers in four searches at once, native viewers, and delay against load | `622bc0f4` with the change of `4266c4a5` |
 | Eight threads; commands | `6f22150e` with that change; `4266c4a5` |
-| The busy night | `f5b71e00` |
+| The busy night; its other scenarios | `018089aa` and `f34a8e9a`; `f5b71e00` |
+| The random schedules | `66a8716d` |
 | The 40,000-viewer nights of earlier releases, `sim`, `bench` and the three sites | `6be55d9` |
 | `evening`, and `mass-removal` on a large machine | `ec46b1f` |
 | 200,000 viewers | About `112b137` |
 | A million listeners | About `ce7fb99` |
-| Other scenarios; their fifth of the night | `6d02affd`, but about `522c5ad8` for the random schedules, the zone of 300 and 15 seeds of `degraded-relay`; `6f7ad30b` |
+| Other scenarios; their fifth of the night | `6d02affd`, but about `522c5ad8` for the zone of 300 and 15 seeds of `degraded-relay`; `6f7ad30b` |
 | A full network | `a495407b` with the return of viewers without video |
 | `key-faults` in `sim` | About `38617c6` |

@@ -166,4 +166,58 @@ The one viewer's generator lagged by 0.8 to 0.9 s just then, and the run counted
 **The question** is whether the night at full size meets the targets for joins, failovers, the ingest relay's death, the restart and a burst of removals. Each change was measured with at most a few thousand viewers,
 so none has met 60 relays with 40,000 spare links, or 40,000 clock requests during an outage. 0.4.0 and the new code alternate on the same machines, with the next three seeds that leave each zone a relay.
 
-Those six runs had starved hosts, so **the next question** is what the final code does on other machines, in one run with the next such seed.
+The first six runs had starved hosts, so **the next question** was what later code does on other machines. That is the last pair, on slower but quieter ones. P1 to P4 held in every run, with a longest lockout of 2.4 s. **P5 held in none.**
+
+| Build; seed; CPUs | Join | Failover | Its video, p99 | Ingest relay | Restart | 4,000 removals | Lag, max | Waits over 3 s; of those on machines that lagged under 1 s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `018089aa`; 9404; Zen 4 | 496 | 546 | 1,719 | 432 | 364 | 164 | 3,000 | 481; 0 |
+| 0.4.0 | 642 | 955 | 9,148 | 751 | 631 | 471 | 7,836 | 2,549; 1,627 |
+| `f34a8e9a`; 9407; Zen 4 | 502 | 531 | 1,984 | 438 | 437 | 144 | 2,029 | 301; 9 |
+| 0.4.0 | 560 | 1,093 | 4,662 | 746 | 614 | 509 | 7,315 | 5,818; 33 |
+| `f34a8e9a`; 9410; Zen 4 | 496 | 699 | 47,505 | 447 | 391 | 125 | 7,171 | 25,796; 14 |
+| 0.4.0 | 580 | 1,121 | 17,933 | 634 | 732 | 569 | 7,210 | 23,062; 119 |
+| **Medians of those three** | **496** | **546** | **1,984** | **438** | **391** | **144** | | |
+| Of 0.4.0 | 580 | 1,093 | 9,148 | 746 | 631 | 509 | | |
+| Target | 480: missed | 720: met | 1,500: missed | 340: missed | 380: missed | 160: met | | |
+| `66a8716d`; 9411; Zen 3 | 480 | 712 | 4,840 | 430 | 420 | 165 | 2,911 | 860; 288 |
+| 0.4.0 | 546 | 1,138 | 8,147 | 632 | 607 | 594 | 2,719 | 1,280; 51 |
+
+The times are ms, at p50 unless stated, and the joins are the ramp's. With seed 9410, one machine lost 58% of its time to its host in the new build's run, and had 25,713 of the long waits.
+I first ran `4c682443` on seed 9404 by mistake, for the new build: 564, 871, 7,421, 641, 610 and 478 ms. False failovers were 755, 694, 5,667 and 746, against 625, 2,253, 4,198 and 2,284. The viewers' bytes rose by 0 to 1.6%.
+
+### The third table
+
+This is the last run, because its hosts withheld the least. "Network" is the tunnel and the guest's other processes, and the zones' disks took nothing.
+
+| Phase | Limit, s | Half; 90%; last machine, s | Single ones: p50; p99, ms | The fastest 90% waited for, mean ms | CPU, %: relays' user; kernel; generator's user; kernel; network; steal; idle | The last machines |
+| --- | --- | --- | --- | --- | --- | --- |
+| Ramp, joins | 40.24 | 40.70; 40.97; 41.40 | 480; 1,048 | Admission 229, QUIC 131, link 70, header 17, media 10 | 7; 5; 26; 7; 7; 5; 65 | Loss: a QUIC handshake |
+| Ten relays die | 0.36 | 1.16; 2.54; 2.66 | 712; 2,064 | The first frame 504, detection 133, link 61 | 8; 5; 38; 17; 15; 4; 27 | More work: a thread at 0.8 to 0.9 cores, and generators 0.5 to 1.3 s late |
+| Their video | 0.36 | 3.08; 6.72; 7.24 | 723; 4,840 | The same, and a keyframe 28 (4,286 in the slowest 1%) | 7; 5; 38; 13; 13; 3; 42 | The same |
+| 4,000 removals at once | 0.04 | 0.21; 0.25; 0.26 | 165; 224 | [Three rounds](bulk-removals.md#the-burst), not split here | 9; 7; 43; 9; 9; 1; 43 | No tail |
+| Surge | 4.24 | 4.66; 4.90; 4.97 | 487; 1,049 | Admission 233, QUIC 131, link 72, header 17, media 11 | 10; 7; 43; 9; 10; 2; 41 | Loss: a QUIC handshake |
+| The ingest relay dies | 0.17 | 0.73; 0.84; 1.02 | 430; 754 | The stream 439 | 9; 6; 36; 11; 10; 3; 44 | 27% steal time; then that relay's zone |
+| The publisher restarts | 0.19 | 0.66; 0.81; 1.22 | 420; 892 | Its header 275, admission 112, media 34 | 8; 7; 36; 14; 8; 2; 41 | Generators 0.2 to 0.5 s late |
+
+### What stands in the way now
+
+At p50, joins take 2.0 times their limit, failovers 1.5 to 2.0, the restart 1.9 to 2.3, the ingest relay's death 2.5 to 2.6, and removals in the burst 3.1 to 4.1.
+
+- **The last relay's CPU time.** Detection and the link now take 194 ms, where they took 462. On Zen 3 the thread is then full, and withholds video for seconds. [A resumption is cheap now](last-relay.md), but [a playing viewer is not cheaper](steady-capacity.md).
+  The relays die just as a keyframe is due, which [hides the cost of skipped video](resuming-feeds.md#a-crowds-backlog).
+- **The ingest relay's death** also coincides with a keyframe, which must cross the uplink again. [Its floor](failure-detection.md#the-ingest-relay) is then about 300 ms at full size, not 170. The simulator gives 305 ms for 120 native viewers, and the rest is not traced.
+- **The restart** waits for [the first keyframe](restart-round-trips.md#what-stands-in-the-way) on a new link, and **a join** for [four round trips of its client](join-round-trips.md#what-stands-in-the-way).
+- **The hosts.** Every run had a machine whose generator lagged by 2 s or more.
+- **Not traced:** the last run's [late joins after the distributor's death](bug-late-joins-after-distributor-death.md).
+
+### The random schedules
+
+Shorter timers must not make more of them miss P5. These seeds were not used in development. The new build is `66a8716d`.
+
+| Seeds | Miss P5: `4c682443`; new | By a wait of over 6 s | Violate P1 to P4 |
+| --- | --- | --- | --- |
+| 1,000 from 9200000 | 70; 60 | 13; 9 | 0; 0 |
+| 1,000 from 2000009200000, with zones and renditions | 96; 86 | 18; 12 | 0; 0 |
+| 300 from 3000009200000, with standbys | 110; 97 | 11; 11 | 0; [2](bug-takeover-repeats-capture.md) |
+
+So the rate has not risen. Its fall, from 8.3 to 7.3% of the first 2,000, is within the noise.
