@@ -43,5 +43,5 @@ One of these tests failed once under load with `faketime: sem_open: File exists`
 All tests with a shifted clock now preload the library, and retry the query for its path.
 
 **A race in the test.** `renewal_undoes_a_lapse_from_a_roster_host_with_a_fast_clock` failed in one of three full runs, and in 44 of 64 concurrent ones. It restarted the third node and sent the lapse at once, so the service could still have only two times,
-whose median decides nothing. The test now lets the service hear all three, and failed in none of 64. The case of two times remains open: preferring the lower one would let a slow node date a removal too early.
+whose median decides nothing. The test now lets the service hear all three, and failed in none of 480. The case of two times remains open: preferring the lower one would let a slow node date a removal too early.
 Its test, `renewal_undoes_a_lapse_from_a_fast_host_that_has_heard_only_one_other_node`, is expected to fail.

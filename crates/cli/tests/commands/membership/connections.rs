@@ -194,6 +194,7 @@ fn assert_renewal_after_fast_lapse(has_third_time: bool) {
     if has_third_time {
         // A request waits only for a majority, so the second node must be stopped for it.
         cluster.roster[2].start_process("");
+        cluster.roster[2].process().wait_for_stderr("serving");
         cluster.roster[1].kill_process();
         fast_service.set_status("ada", "active", 100);
         cluster.roster[1].start_process("");
