@@ -1,13 +1,24 @@
-# A takeover can repeat a tenth of a second (open)
+# A takeover repeated a tenth of a second
 
-**Found by** random schedules with standbys. The checker reports `duplicate_accepted`, which violates P4, on 2 of 300 seeds from 3000009200000. The code before the faster registration did so on none of those,
-and on 1 of 200 seeds of a scenario with only such takeovers, as does the present code.
+**Found by** random schedules with standbys. The checker reported `duplicate_accepted`, which violates P4, on 2 of 300 seeds from 3000009200000.
 
-**Cause.** A publisher that replaces a live one seals before that one learns of it. In seed 3000009200088 both were live from 10.460 to 10.566 s, and the repeated audio frames were captured from 10.46 s on.
-In 3000009200145 the overlap was 16 ms, and one frame of each track was repeated. So a viewer accepts a moment from each of the two incarnations. I inferred that from these times, and did not print the frames' incarnations.
+**Cause.** A publisher that replaced a live one sealed as soon as the roster had confirmed its number. The relays forward the predecessor's frames until its successor's header reaches them, and then take the successor's from its first one.
+In seed 3000009200088 both publishers were live from 10.460 to 10.566 s with the same input, and viewers got that moment from each.
 
-Each frame is genuine and in the order of I6. But if both publishers have the same live input, viewers hear that moment twice, and the checker is right to count it.
+**Fix.** An incarnation seals nothing until a relay has subscribed to it. That relay has then stopped forwarding the predecessor, so what it took from there was sealed earlier.
 
-**Not fixed, and not attempted.** The successor could discard its input until the predecessor must have stopped, which would lengthen every restart. Or a viewer could drop the successor's frames by their presentation time, which two encoders do not share.
+| Seeds with `duplicate_accepted` | Before | After |
+| --- | --- | --- |
+| That schedule, seeds 1 to 150 | 80 | 0 |
+| The schedule of 3000009200145, seeds 1 to 150 | 1 | 0 |
+| Random schedules from 3000009200000 | 2 of 300 | 0 of 400 |
 
-**Test.** `takeover_from_a_live_publisher_repeats_no_capture` is expected to fail.
+**Cost.** A live input loses one more round trip to the ingest relay at each start: 125 ms at a round trip of 120 ms. A file waits. Viewers resumed as early as before (p50 314 ms in both, one seed), because no frame left before the subscription anyway.
+
+**What no fix can give.** The product does not see that two inputs are the same. If one host's encoder lags behind the other's, a takeover repeats or skips that lag. So it can, by my reading, for a viewer whose relay and old publisher
+are cut off together, until that publisher's view expires. Partitions of the old publisher from the roster, with and without one from the best relay, showed no repeat in 160 runs.
+
+**Options that lost.** The successor could wait until its predecessor's view must have expired, which adds 2 s to every restart. A viewer could drop the successor's frames that may be older than its last one. Its clock proof is only
+as exact as a round trip, so that would drop the first keyframe of an ordinary restart.
+
+**Test.** `takeover_from_a_live_publisher_repeats_no_capture`. Six of its 12 seeds fail without the fix.

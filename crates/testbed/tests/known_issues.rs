@@ -176,9 +176,8 @@ fn slow_readmission_violates_p5() {
 
 /// A restarted publisher goes live 0.1 s before its standby learns of that, and both have the same live input.
 #[test]
-#[should_panic(expected = "a capture is repeated")]
 fn takeover_from_a_live_publisher_repeats_no_capture() {
-    let scenario = Scenario::parse(include_str!("known-issues/random-3000009200088.toml")).unwrap();
-    let report = simulate(&scenario, &FaultConfig::default()).report;
-    assert!(report.violations.values().all(|count| *count == 0), "a capture is repeated:\n{report}");
+    for report in simulate_seeds(include_str!("known-issues/random-3000009200088.toml")).take(12) {
+        assert!(report.violations.values().all(|count| *count == 0), "a capture is repeated:\n{report}");
+    }
 }
