@@ -145,6 +145,11 @@ impl Service {
                                the member's activation, or once `subscriber sync` has completed the recovery";
                 return Err(ApiError::new(ErrorCode::Unconfirmed, message));
             }
+            Outcome::ExpiryLost => {
+                let message = "the roster has lost the expiry of the member's ticket; repeat the request after the \
+                               member's activation, or after `subscriber sync` in the directory that issued the ticket";
+                return Err(ApiError::new(ErrorCode::Unconfirmed, message));
+            }
             Outcome::Lapsed => {
                 return Err(ApiError::new(
                     ErrorCode::MemberLapsed,

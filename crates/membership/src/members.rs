@@ -20,6 +20,8 @@ pub enum Outcome {
     Unknown,
     /// The same, but a subscriber list may yet restore a ticket that a replacement must void.
     Unrecorded,
+    /// The member has no activation, and the roster has lost the expiry that would limit a link.
+    ExpiryLost,
     /// The member has lapsed or was removed, or has no event and only expired tickets.
     Lapsed,
     /// The member's ticket.
@@ -85,6 +87,10 @@ impl Member<'_> {
             let has_only_tickets = view.get_value(Activation) == 0 && !matches!(operation, Operation::SetStatus(..));
             if has_only_tickets && ticket_expiry.is_none() && view.get_status(clock_time) == Some(Status::Active) {
                 ticket_expiry = Some(self.read_ticket_expiry(&view, operation, clock_time).await?);
+            }
+            // The gap serial 1 only marks an upgrade.
+            if has_only_tickets && ticket_expiry == Some(None) && view.get_value(GapSerial) > 1 {
+                return Ok(Outcome::ExpiryLost);
             }
             let max_expiry = ticket_expiry.flatten().filter(|_| has_only_tickets);
             if max_expiry.is_some_and(|expiry| expiry.0 <= clock_time.into()) {

@@ -123,6 +123,16 @@ impl SubscriberList {
         entry.is_undelivered &= !is_removed;
     }
 
+    /// Like [`record_register`](Self::record_register), for the `register` of a link that has replaced the tickets of `name`.
+    /// The entry keeps their expiry, which the link has too.
+    pub(crate) fn record_replacement(&mut self, name: &str, id: SubscriberId, register: Register) {
+        let expiry = self.find_entry(name).and_then(|entry| entry.expiry);
+        self.record_register(name, id, register);
+        if let Some(entry) = self.entries.get_mut(&normalize_subscriber_name(name)) {
+            entry.expiry = expiry;
+        }
+    }
+
     /// Returns the index of `key` in [`issuers`](Self::issuers), after adding it if necessary.
     pub fn insert_issuer(&mut self, key: VerifyingKey) -> usize {
         self.issuers.iter().position(|issuer| *issuer == key).unwrap_or_else(|| {

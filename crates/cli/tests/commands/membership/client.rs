@@ -64,6 +64,12 @@ impl Instance {
         extract_link(self.post_json("link", json!({ "email": format!("{name}@example.org") })).1)
     }
 
+    /// Returns the expiry of the member's link, or the error's code.
+    pub fn get_link_expiry(&self, name: &str) -> Result<String, String> {
+        let body = self.post_json("link", json!({ "email": format!("{name}@example.org") })).1;
+        extract_link(body.clone()).map(|_| body["expiry"].as_str().unwrap().to_owned())
+    }
+
     pub fn replace_link(&self, name: &str, event_time: u64) -> Result<String, String> {
         let request = json!({ "email": format!("{name}@example.org"), "event_time": event_time });
         extract_link(self.post_json("replace-link", request).1)

@@ -142,3 +142,42 @@ fn publisher_that_outlasts_a_second_loss_lapses_nobody() {
         assert!(is_link_admitted_now(&cluster, &service.get_link("ada").unwrap()));
     }
 }
+
+#[test]
+fn replaced_link_keeps_its_expiry_through_a_data_loss() {
+    for has_synchronized in [true, false] {
+        let mut cluster = start_cluster(1);
+        let service = Instance::start(&cluster, "");
+        issue_ticket(&cluster, "add --valid-for 1h", "ada");
+        let expiry = service.get_link_expiry("ada").unwrap();
+        let _publisher = (!has_synchronized).then(|| cluster.start_publisher(""));
+        for event_time in [100, 200] {
+            service.replace_link("ada", event_time).unwrap();
+            if has_synchronized {
+                cluster.run_command(&prepare_sync(&cluster, "ada", "--yes"));
+            }
+        }
+        lose_database(&mut cluster, None);
+        record_local_list(&cluster, "ada");
+        cluster.run_command(&prepare_sync(&cluster, "ada", "--yes"));
+        service.replace_link("ada", 200).unwrap();
+        assert_eq!(service.get_link_expiry("ada"), Ok(expiry), "has_synchronized {has_synchronized}");
+    }
+}
+
+#[test]
+fn link_waits_for_the_list_that_has_the_expiry() {
+    let mut cluster = start_cluster(1);
+    let service = Instance::start(&cluster, "");
+    let other = cluster.copy_files();
+    issue_ticket(&cluster, "add --valid-for 1h", "ada");
+    let expiry = service.get_link_expiry("ada").unwrap();
+    other.run_command(&prepare_sync(&other, "ada", "--yes"));
+    lose_database(&mut cluster, None);
+    record_local_list(&other, "ada");
+    assert_eq!(service.get_link_expiry("ada"), Err("unconfirmed".into()));
+    record_local_list(&cluster, "ada");
+    let _publisher = cluster.start_publisher("");
+    assert!(is_link_admitted_now(&cluster, &cluster.read_file("ada")), "a refused request has voided the ticket");
+    assert_eq!(service.get_link_expiry("ada"), Ok(expiry));
+}

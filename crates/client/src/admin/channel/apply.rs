@@ -9,7 +9,7 @@ use super::overridden::{repeat_overridden_removals, restore_member_fields};
 use super::removal::remove_names;
 use super::session::{ChannelAdmin, LOCK_TIMEOUT};
 use super::sync_plan::SyncPlan;
-use super::validity::{record_migrated_expiries, restore_ticket_expiries};
+use super::validity::{record_link_expiries, restore_ticket_expiries};
 use crate::store::SubscriberList;
 
 /// Makes the removals of `plan`, restores what the roster has lost, and commits the new tickets with `expiry` to `sink`.
@@ -39,11 +39,8 @@ pub async fn apply_plan<'a>(
         restore_ticket_expiries(admin, list, &names[..plan.member_count], comparison)
             .await
             .with_outcome(TicketsPending)?;
-    } else {
-        record_migrated_expiries(admin, list, &names[..plan.member_count], comparison)
-            .await
-            .with_outcome(TicketsPending)?;
     }
+    record_link_expiries(admin, list, &names[..plan.member_count], comparison).await.with_outcome(TicketsPending)?;
     if plan.policy.records_local_list {
         if !admin.restore_revocations().await.with_outcome(TicketsPending)? {
             return Err(ChannelError::MissingRevocation);
@@ -57,7 +54,12 @@ pub async fn apply_plan<'a>(
         // The list learns the names of members whom another administrator added, and every removal.
         changes.unchanged_names.iter().for_each(|name| _ = list.insert_entry(name));
         for (name, record) in names.iter().zip(&comparison.records) {
-            list.record_register(name, record.id, *late_removals.get(&record.id).unwrap_or(&record.register));
+            let register = *late_removals.get(&record.id).unwrap_or(&record.register);
+            if comparison.replaced_ids.contains(&record.id) {
+                list.record_replacement(name, record.id, register);
+            } else {
+                list.record_register(name, record.id, register);
+            }
         }
         late_removals.iter().for_each(|(id, register)| list.merge_register(*id, *register));
         let aliases = comparison.records.iter().flat_map(|record| &record.aliases);

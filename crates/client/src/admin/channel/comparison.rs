@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, HashSet};
 use blindrelay_proto::{Serial, SubscriberId};
 
 use super::migration::{Suspensions, UPGRADE_GAP_SERIAL, apply_migrated_removal};
-use super::overridden::{apply_service_readmissions, find_overridden_ids};
+use super::overridden::{apply_service_readmissions, find_overridden_ids, find_replaced_ids};
 use super::record::{Repair, SubscriberRecord};
 use super::standing::Standing;
 use crate::admin::{Admin, AdminError, Register, SubscriberState};
@@ -30,6 +30,8 @@ pub struct Comparison {
     /// Whether another list may have tickets that the roster has lost, and that are still to be recorded.
     pub is_recovery_pending: bool,
     pub suspensions: Suspensions,
+    /// The subscribers whose listed tickets the membership service has replaced by a link with their expiry.
+    pub replaced_ids: BTreeSet<SubscriberId>,
     /// The list's tickets that took the gap serial, and that a restored removal therefore does not void.
     gap_issues: Vec<(SubscriberId, Serial)>,
     /// The next serial of each subscriber whose own key the list has.
@@ -103,9 +105,17 @@ impl Comparison {
         for record in records.iter_mut().filter(|record| overridden_ids.contains(&record.id)) {
             record.standing = Standing::RemovalLost;
         }
+        let has_voided_expiry = |(name, record): &(&str, &SubscriberRecord)| {
+            record.standing == Standing::Active
+                && record.register.revoked_serial > list.get_register(&record.id).revoked_serial
+                && list.find_entry(name).is_some_and(|entry| entry.expiry.is_some() && !entry.is_removed)
+        };
+        let voided = names.iter().map(AsRef::as_ref).zip(&records).filter(has_voided_expiry);
+        let voided = voided.map(|(_, record)| (record.id, record.register.revoked_serial)).collect();
+        let replaced_ids = find_replaced_ids(admin, channel, voided).await?;
         let is_recovery_pending =
             gap_serial > UPGRADE_GAP_SERIAL && admin.read_recovered_serial(channel).await? < gap_serial;
-        Ok(Self { records, gap_serial, is_recovery_pending, suspensions, gap_issues, own_keys })
+        Ok(Self { records, gap_serial, is_recovery_pending, suspensions, replaced_ids, gap_issues, own_keys })
     }
 
     /// Applies every [`Repair::Merge`], restores the aliases, and writes what is decided about suspended tickets.

@@ -8,7 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use blindrelay_proto::{Serial, StreamId, SubscriberId};
 
 use super::migration::UPGRADE_GAP_SERIAL;
-use crate::admin::MemberField::{self, Activation, GapSerial, IssuedSerial, RemovedActivation, RevocableSerial};
+use crate::admin::MemberField::{
+    self, Activation, GapSerial, IssuedSerial, ReadmittedSerial, RemovedActivation, RevocableSerial,
+};
 use crate::admin::{
     Admin, AdminError, Register, RemovalRecord, SubscriberState, get_removal_time, get_repeated_serial,
     is_removal_overridden,
@@ -55,7 +57,7 @@ pub(super) async fn apply_service_readmissions(
     let is_restored =
         |register: &Register| register.state == SubscriberState::Unknown && register.revoked_serial > Serial(0);
     let restored: Vec<_> = ids.iter().zip(registers).filter(|(_, register)| is_restored(register)).collect();
-    let keys = restored.iter().map(|(id, _)| MemberField::ReadmittedSerial.get_key(**id)).collect();
+    let keys = restored.iter().map(|(id, _)| ReadmittedSerial.get_key(**id)).collect();
     let mut readmitted_ids = BTreeSet::new();
     for ((id, register), readmitted) in restored.into_iter().zip(admin.read_registers(channel, keys).await?) {
         if readmitted.revoked_serial == register.revoked_serial {
@@ -64,6 +66,22 @@ pub(super) async fn apply_service_readmissions(
         }
     }
     Ok(readmitted_ids)
+}
+
+/// Returns those of `subscribers`, each given with its revoked serial, whose tickets the service has voided last by a
+/// replacement. They have no activation, so their links keep the expiry of those tickets.
+pub(super) async fn find_replaced_ids(
+    admin: &Admin,
+    channel: StreamId,
+    subscribers: Vec<(SubscriberId, Serial)>,
+) -> Result<BTreeSet<SubscriberId>, AdminError> {
+    let (ids, serials): (Vec<_>, Vec<_>) = subscribers.into_iter().unzip();
+    let get_register = read_fields(admin, channel, Serial(0), &ids, &[ReadmittedSerial, Activation]).await?;
+    let is_replaced = |index: &usize| {
+        get_register(*index, ReadmittedSerial).revoked_serial == serials[*index]
+            && get_register(*index, Activation) == Register::default()
+    };
+    Ok((0..ids.len()).filter(is_replaced).map(|index| ids[index]).collect())
 }
 
 /// Restores the readmissions of `list` as outranked records, and the activations that its removals have followed.

@@ -12,7 +12,7 @@ use super::migration::{UPGRADE_GAP_SERIAL, get_migrated_expiry};
 use super::record::SubscriberRecord;
 use super::standing::Standing;
 use crate::admin::{Admin, AdminError, Renewal};
-use crate::store::{SubscriberEntry, SubscriberList};
+use crate::store::{ListedTicket, SubscriberEntry, SubscriberList};
 
 /// Each `subscriber add` gives another expiry, and the roster's client merges concurrent requests.
 const MAX_CONCURRENT_GROUP_COUNT: usize = 4096;
@@ -155,35 +155,39 @@ pub(super) async fn find_expired_names<'a>(
     Ok((expired_names, unverified_names))
 }
 
-/// Records the expiries of the tickets that the releases up to 0.2.0 issued to `names`, the leading names of `comparison`.
-/// They go under the serial 0, by which the membership service limits a link if it finds no other expiry.
-pub(super) async fn record_migrated_expiries(
+/// Records the listed expiries of `names` that the roster may lack, because they are from before a data loss or have no
+/// serial. They go under the serial 0, by which the membership service limits a link if it finds no other expiry.
+/// `names` are the leading names of `comparison`.
+pub(super) async fn record_link_expiries(
     admin: &Admin,
     list: &SubscriberList,
     names: &[&str],
     comparison: &Comparison,
 ) -> Result<(), AdminError> {
     let mut groups = ExpiryGroups::new();
-    for (name, record) in names.iter().zip(&comparison.records) {
-        let expiry = list.find_entry(name).and_then(get_migrated_expiry);
-        if let Some(expiry) = expiry.filter(|_| record.standing == Standing::Active) {
-            groups.entry((None, expiry)).or_default().push((record.id, Serial(0)));
+    for (entry, record) in list_holders(list, names, comparison) {
+        let is_replaced = comparison.replaced_ids.contains(&record.id);
+        let is_lost = |ticket: &&ListedTicket| {
+            ticket.serial < comparison.gap_serial && (is_replaced || ticket.serial > record.register.revoked_serial)
+        };
+        let tickets = entry.tickets.iter().filter(is_lost);
+        let keys = tickets.map(|ticket| (list.issuers.get(ticket.issuer_index), ticket.expiry));
+        for key in keys.chain(get_migrated_expiry(entry).map(|expiry| (None, expiry))) {
+            groups.entry(key).or_default().push((record.id, Serial(0)));
         }
     }
     restore_groups(admin, list, groups).await.or_else(|error| if error.is_roster_full() { Ok(()) } else { Err(error) })
 }
 
 /// Records the list's tickets from before a data loss as renewals, for those of `names` who have had an issue since:
-/// that issue may have passed for a first one. All are also recorded under the serial 0, by which the membership service
-/// limits a link if it finds no other expiry. `names` are the leading names of `comparison`.
+/// that issue may have passed for a first one. `names` are the leading names of `comparison`.
 pub(super) async fn restore_ticket_expiries(
     admin: &Admin,
     list: &SubscriberList,
     names: &[&str],
     comparison: &Comparison,
 ) -> Result<(), AdminError> {
-    let active = names.iter().zip(&comparison.records).filter(|(_, record)| record.standing == Standing::Active);
-    let holders: Vec<_> = active.filter_map(|(name, record)| Some((list.find_entry(name)?, record))).collect();
+    let holders = list_holders(list, names, comparison);
     let ids = holders.iter().map(|(_, record)| record.id).collect();
     let gap_issues = admin.read_gap_issues(list.get_channel(), ids).await?;
     let mut groups = ExpiryGroups::new();
@@ -196,12 +200,19 @@ pub(super) async fn restore_ticket_expiries(
             if (next_serial..gap_issue).contains(&serial) && !is_expired(expiry) {
                 groups.entry((issuer, expiry)).or_default().push((record.id, next_serial));
             }
-            if serial >= next_serial {
-                groups.entry((issuer, expiry)).or_default().push((record.id, Serial(0)));
-            }
         }
     }
     restore_groups(admin, list, groups).await
+}
+
+/// Returns the entries and records of the active subscribers among `names`, the leading names of `comparison`.
+fn list_holders<'a>(
+    list: &'a SubscriberList,
+    names: &[&str],
+    comparison: &'a Comparison,
+) -> Vec<(&'a SubscriberEntry, &'a SubscriberRecord)> {
+    let active = names.iter().zip(&comparison.records).filter(|(_, record)| record.standing == Standing::Active);
+    active.filter_map(|(name, record)| Some((list.find_entry(name)?, record))).collect()
 }
 
 /// Subscribers with the serials of their renewals, by issuer and expiry.

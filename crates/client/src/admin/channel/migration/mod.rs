@@ -25,7 +25,7 @@ pub async fn is_upgrade_pending(admin: &Admin, list: &SubscriberList) -> Result<
         && !admin.list_holders(list.get_channel()).await?.is_complete)
 }
 
-/// Returns the expiry of a ticket that format version 1 or 2 recorded, without its serial and issuer.
+/// Returns the expiry of a ticket without a recorded serial and issuer: one of format version 1 or 2, or a replacement link.
 pub fn get_migrated_expiry(entry: &SubscriberEntry) -> Option<UnixTime> {
     entry.expiry.filter(|expiry| !entry.is_removed && entry.tickets.iter().all(|ticket| ticket.expiry < *expiry))
 }

@@ -1,0 +1,17 @@
+# A data loss lifted the limit of a subscriber's link
+
+**Found by** a model that tested the operator's tools.
+
+**How it showed.** After the documented recovery, a subscriber without an activation got a link for 730 days beyond the ticket's expiry, and it played. That took a replacement and a routine `sync`
+before the loss, or a request between step 2 in a directory that knew only the name and step 2 in the issuer's.
+
+**Cause.** The service took a missing expiry for no limit. And a list erased a ticket's expiry at any revocation, although the link of a replacement inherits it.
+
+**Fix.** On a roster that has lost data, a missing expiry gets 503 before anything is written. A list keeps the expiry when the revocation is the service's and the member has no activation,
+in the field that already holds expiries without a serial. Every `sync` records the expiries from before the loss, so a roster that 0.4.0 recovered needs only that command.
+
+**Cost.** After a loss, each `sync` writes one or two entries again for each member whose ticket is older than the loss. If the issuer's list is lost too, such a member needs an activation or a new ticket.
+
+**Limit.** If another directory removes and readmits the subscriber with a shorter ticket, and the site replaces that, all between two runs of `sync` here, this list keeps the longer expiry.
+
+**Tests.** `replaced_link_keeps_its_expiry_through_a_data_loss` and `link_waits_for_the_list_that_has_the_expiry`.
