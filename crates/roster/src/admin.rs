@@ -161,6 +161,13 @@ impl AdminNode {
         self.received_trust.manifest()
     }
 
+    /// Returns the manifests that a majority of the nodes is known to apply now. Those of [`trust`](Self::trust) may not
+    /// be pushed yet.
+    pub fn find_applied_trust(&self) -> Option<&Trust> {
+        let hash = self.links.find_majority_manifest()?;
+        [self.trust(), &self.received_trust].into_iter().find(|trust| trust.manifest_id().hash() == hash)
+    }
+
     /// Returns `now.wall`, unless it is ahead of or behind most nodes that have answered a read: then it is the nearest
     /// median of their times. So one wrong clock has no effect among two nodes, nor among three if this host shares it.
     pub fn get_corrected_time(&self, now: Now) -> UnixTime {

@@ -184,12 +184,15 @@ impl NodeLinks {
         self.manifest_ids.contains(&id)
     }
 
+    /// Returns the manifest that a majority of the nodes has announced, if there is one.
+    pub fn find_majority_manifest(&self) -> Option<ManifestHash> {
+        let hashes = || self.connections.iter().filter_map(|connection| Some(connection.exchange?.peer_id.hash()));
+        hashes().find(|hash| hashes().filter(|other| other == hash).count() > self.get_node_count() / 2)
+    }
+
     /// Returns the fork that a majority of the nodes applies instead of this side's manifest, if there is one.
     pub fn find_majority_fork(&self) -> Option<ManifestHash> {
-        let hashes = || self.connections.iter().filter_map(|connection| Some(connection.exchange?.peer_id.hash()));
-        hashes()
-            .filter(|hash| self.trust.find_fork(*hash).is_some())
-            .find(|hash| hashes().filter(|other| other == hash).count() > self.get_node_count() / 2)
+        self.find_majority_manifest().filter(|hash| self.trust.find_fork(*hash).is_some())
     }
 
     /// Returns the manifest that the roster applies, as far as is known.

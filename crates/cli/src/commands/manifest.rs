@@ -68,7 +68,7 @@ Examples:
     /// Keep the web pages' copies of the manifest and Prometheus's targets up to date; it needs no credential
     #[command(after_help = "Examples:
   blindrelay manifest follow --site /var/www/player --site /var/www/call
-  blindrelay manifest follow --prometheus-targets /etc/prometheus/blindrelay-targets.json")]
+  blindrelay manifest follow --prometheus-targets /etc/prometheus/blindrelay/targets.json")]
     Follow(FollowOptions),
 }
 

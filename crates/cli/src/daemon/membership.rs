@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context as _, Result};
 use blindrelay_carrier::create_tls_config;
 use blindrelay_client::admin::{Admin, AdminError};
-use blindrelay_client::store::{StagedFile, read_text};
+use blindrelay_client::store::{StagedFile, TicketShortener, read_text};
 use blindrelay_membership::{Members, Service, Tokens, bind_listener, serve_connections};
 use blindrelay_net::get_now;
 use blindrelay_proto::{Credential, Entropy, Role, Signed};
@@ -87,7 +87,9 @@ impl MembershipCommand {
         let (credential, Credential { role, expiry, .. }) = (file.signer.credential.clone(), file.credential().clone());
         let Role::Membership(channel) = role else { unreachable!("load_credential has checked the role") };
         let members = Members::new(Admin::start(file, trust)?.with_timeout(ROSTER_TIMEOUT), channel, expiry);
-        crate::commands::subscriber::prepare_shortener(context, members.admin());
+        if TicketShortener::new(members.admin().trust(), &credential).is_none() {
+            context.output.print_warning(crate::commands::subscriber::LONG_LINK_WARNING);
+        }
         if !options.tokens.try_exists()? {
             create_token_file(&options.tokens)?;
         }

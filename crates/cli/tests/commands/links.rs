@@ -51,6 +51,23 @@ fn link_is_short_once_the_manifest_lists_its_issuer_and_plays_with_the_sites_man
 }
 
 #[test]
+fn links_from_before_the_push_play_with_the_nodes_manifest() {
+    let cluster = Cluster::start(1, 3);
+    let _publisher = cluster.start_publisher("--video-kbps 0");
+    cluster.write_file("pushed.manifest", cluster.read_file("manifest"));
+    cluster.run_command("manifest sign hosts.txt");
+    let flags = "--channel news --link https://localhost:1/";
+    cluster.write_file("add.csv", cluster.run_command(&format!("subscriber add ada@example.org {flags}")));
+    cluster.write_file("members.csv", "ada@example.org\nben@example.org\n");
+    cluster.run_command(&format!("subscriber import members.csv {flags} --output import.csv"));
+    cluster.write_file("members.csv", "ada@example.org\nben@example.org\ncleo@example.org\n");
+    cluster.run_command(&format!("subscriber sync members.csv {flags} --output sync.csv"));
+    for name in ["add", "import", "sync"] {
+        cluster.spawn_process(&format!("watch {name}.csv --manifest pushed.manifest")).wait_for_state("playing");
+    }
+}
+
+#[test]
 fn invite_link_dials_without_its_site() {
     let cluster = Cluster::start(3, 1);
     let link = cluster.run_command(&format!("invite create ada --link http://127.0.0.1:{}/", Port::reserve().number));

@@ -182,9 +182,10 @@ impl Admin {
         self.roster.get_trust()
     }
 
-    /// Returns what writes this credential's tickets as short links, if the newest manifest lists it as an issuer.
+    /// Returns what writes this credential's tickets as short links, if the manifest that the roster applies lists it
+    /// as an issuer. That is unknown until the roster has answered, so call this after issuing the tickets.
     pub fn create_shortener(&self) -> Option<crate::store::TicketShortener> {
-        crate::store::TicketShortener::new(&self.get_newest_trust(), &self.signer.credential)
+        crate::store::TicketShortener::new(&self.roster.get_applied_trust()?, &self.signer.credential)
     }
 
     /// Returns a future that reports each change between UDP and TCP on the way to the roster, and why a gateway cannot be

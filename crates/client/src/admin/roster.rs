@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, SystemTime};
 
 use blindrelay_net::get_now;
@@ -78,16 +79,21 @@ pub(super) async fn sleep_on_thread(duration: Duration) -> Result<(), Error> {
 }
 
 /// Results are in the order of a request's subscribers. `timeout` is how long a request may make no progress.
-pub(super) struct RosterClient(Driver<Dispatcher>);
+pub(super) struct RosterClient(Driver<Dispatcher>, AppliedTrust);
+
+/// The manifests that a majority of the roster was last seen to apply.
+type AppliedTrust = Arc<Mutex<Option<Trust>>>;
 
 impl RosterClient {
     pub fn start(trust: Trust, signer: Signer) -> Result<Self, Error> {
+        let applied_trust = AppliedTrust::default();
         let create_dispatcher = |now, entropy| Dispatcher {
+            applied_trust: applied_trust.clone(),
             node: AdminNode::new(trust, signer, now, entropy),
             waiters: BTreeMap::new(),
             is_stopped: false,
         };
-        Driver::spawn(&NetworkOptions::default(), create_dispatcher).map(Self)
+        Driver::spawn(&NetworkOptions::default(), create_dispatcher).map(|driver| Self(driver, applied_trust))
     }
 
     pub fn watch_carrier<F: FnMut(CarrierEvent)>(&self, handle_event: F) -> impl Future<Output = ()> + use<F> {
@@ -497,6 +503,10 @@ impl RosterClient {
         self.0.get_trust()
     }
 
+    pub fn get_applied_trust(&self) -> Option<Trust> {
+        self.1.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
     pub async fn get_received_manifest(&self) -> Result<Option<Manifest>, Error> {
         self.0.call(|dispatcher, _| dispatcher.node.get_received_manifest().cloned()).await
     }
@@ -504,6 +514,7 @@ impl RosterClient {
 
 struct Dispatcher {
     node: AdminNode,
+    applied_trust: AppliedTrust,
     waiters: BTreeMap<RequestId, oneshot::Sender<AdminEvent>>,
     is_stopped: bool,
 }
@@ -518,6 +529,12 @@ impl Node for Dispatcher {
 
     fn advance(&mut self, now: Now, outbox: &mut Outbox) {
         self.node.advance(now, outbox);
+        if let Some(trust) = self.node.find_applied_trust() {
+            let mut applied_trust = self.applied_trust.lock().unwrap_or_else(PoisonError::into_inner);
+            if applied_trust.as_ref().is_none_or(|previous| previous.manifest_id() != trust.manifest_id()) {
+                *applied_trust = Some(trust.clone());
+            }
+        }
         while let Some(event) = self.node.poll_event() {
             if let Some(waiter) = self.waiters.remove(&event.request()) {
                 // A caller that was cancelled no longer receives.

@@ -10,7 +10,7 @@ use zeroize::Zeroizing;
 
 use super::messages::{convert_error, wrap_sink_error};
 use super::store::SubscriberStore;
-use super::{SingleTicketOptions, TicketFormat, TicketOptions, prepare_shortener};
+use super::{SingleTicketOptions, TicketFormat, TicketOptions};
 use crate::commands::delivery::SecretDestination;
 use crate::context::{AdminSession, Context, ExpiryPolicy};
 use crate::output::Output;
@@ -35,9 +35,9 @@ impl<'a> Issuer<'a> {
         Ok(Self { expiry: context.limit_expiry(options.valid_for, &session.credential), session, options })
     }
 
-    pub fn create_format(&self, context: &Context) -> TicketFormat<'a> {
-        let player_url = self.options.link.as_ref();
-        TicketFormat { player_url, shortener: player_url.and_then(|_| prepare_shortener(context, &self.session.admin)) }
+    pub fn create_format(&self, context: &Context) -> TicketFormat<'_> {
+        let (player_url, admin) = (self.options.link.as_ref(), &self.session.admin);
+        TicketFormat { player_url, admin, output: context.output, shortener: Default::default() }
     }
 
     pub fn open_channel(&self, context: &Context) -> Result<ChannelAdmin<'_>> {

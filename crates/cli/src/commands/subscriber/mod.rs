@@ -14,6 +14,7 @@ pub mod store;
 mod sync;
 
 use std::path::PathBuf;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -28,6 +29,7 @@ use zeroize::Zeroizing;
 use crate::context::{AdminOptions, Context, block_on};
 use crate::expiry::parse_duration;
 use crate::input::names::{parse_address, parse_label};
+use crate::output::Output;
 
 #[derive(Subcommand)]
 pub enum SubscriberCommand {
@@ -131,10 +133,16 @@ impl SubscriberCommand {
     }
 }
 
+pub const LONG_LINK_WARNING: &str = "the links are long, because the nodes' manifest does not list this credential; run \
+    `manifest sign` and `manifest push`, after `credential create` if it is from before release 0.4.0";
+
 /// How a command writes its tickets.
 pub struct TicketFormat<'a> {
     player_url: Option<&'a Url>,
-    shortener: Option<TicketShortener>,
+    admin: &'a Admin,
+    output: Output,
+    /// Set at the first link, because the roster has answered by then.
+    shortener: OnceLock<Option<TicketShortener>>,
 }
 
 impl TicketFormat<'_> {
@@ -142,21 +150,16 @@ impl TicketFormat<'_> {
     ///
     /// A ticket for the subscriber's own key does not play in a browser, so it gets no link.
     fn format_ticket(&self, ticket: &TicketFile) -> Zeroizing<String> {
-        let player_url = self.player_url.filter(|_| ticket.identity.is_some());
-        player_url.map_or_else(|| ticket.to_text(), |url| format_ticket_link(url, ticket, self.shortener.as_ref()))
+        let Some(url) = self.player_url.filter(|_| ticket.identity.is_some()) else { return ticket.to_text() };
+        let shortener = self.shortener.get_or_init(|| {
+            let shortener = self.admin.create_shortener();
+            if shortener.is_none() {
+                self.output.print_warning(LONG_LINK_WARNING);
+            }
+            shortener
+        });
+        format_ticket_link(url, ticket, shortener.as_ref())
     }
-}
-
-/// Returns what shortens the links of `admin`, or warns that they are long.
-pub fn prepare_shortener(context: &Context, admin: &Admin) -> Option<TicketShortener> {
-    let shortener = admin.create_shortener();
-    if shortener.is_none() {
-        context.output.print_warning(
-            "the links are long, because the manifest does not list this credential; run `manifest sign` and `manifest push`, \
-             after `credential create` if it is from before release 0.4.0",
-        );
-    }
-    shortener
 }
 
 /// Parses the URL of the web player. Whoever can alter that page gets the ticket, so it needs TLS except on loopback.

@@ -50,6 +50,18 @@ fn newest_event_decides_at_any_instance() {
 }
 
 #[test]
+fn links_are_short_only_once_the_manifest_with_their_issuer_is_pushed() {
+    let cluster = start_cluster(3);
+    cluster.run_command("manifest sign hosts.txt");
+    let service = Instance::start(&cluster, "");
+    service.set_status("ada", "active", 100);
+    let is_link_short = || service.get_link("ada").unwrap().len() < 250;
+    assert!(!is_link_short());
+    cluster.run_command("manifest push");
+    wait_until(is_link_short, || service.process.get_stderr());
+}
+
+#[test]
 fn commands_and_the_service_share_a_channel() {
     let cluster = start_cluster(1);
     let _publisher = cluster.start_publisher("");
