@@ -6,6 +6,7 @@ prefer_fqdn_over_hostname: true
 # Otherwise that name resolves to a loopback address on the host itself.
 manage_etc_hosts: false
 package_update: true
+packages: [ca-certificates, curl]
 
 write_files:
   - path: /var/lib/blindrelay-relay/enrollment.key
@@ -13,6 +14,10 @@ write_files:
     content: PUT-THE-TEXT-OF-enrollment.key-HERE
   - path: /var/lib/blindrelay-relay/manifest
     content: PUT-THE-TEXT-OF-manifest-HERE
+  - path: /etc/default/blindrelay-relay
+    content: |
+      # Such as --zone, --threads and --metrics.
+      FLAGS=""
 
 runcmd:
   - |

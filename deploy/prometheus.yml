@@ -12,13 +12,14 @@ scrape_configs:
   # `blindrelay manifest follow --prometheus-targets FILE` lists the jobs blindrelay-relay, -roster and -distributor.
   - job_name: blindrelay-nodes
     file_sd_configs:
-      - files: [blindrelay-targets.json]
+      - files: [blindrelay/targets.json]
   - job_name: blindrelay-membership
     static_configs:
-      - targets: ["10.0.0.41:7481", "10.0.0.42:7481"]
+      - targets: [] # Such as "192.0.2.41:7481".
+  # List only publishers that always run, because one that has ended fires an alert.
   - job_name: blindrelay-publisher
     static_configs:
-      - targets: ["10.0.0.21:7410"]
+      - targets: [] # Such as "192.0.2.31:7410".
   - job_name: blindrelay-gateway
     static_configs:
-      - targets: ["10.0.0.1:7443", "10.0.0.2:7443"]
+      - targets: [] # Such as "192.0.2.11:7443".

@@ -287,7 +287,6 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-dead-neighbors](bug-dead-neighbors.md) | Dead hosts on a node's subnet blocked all its sends |
 | [bug-dead-sessions-fill-device-limit](bug-dead-sessions-fill-device-limit.md) | Dead sessions counted against a ticket's three devices |
 | [bug-false-alerts](bug-false-alerts.md) | Alerts, metrics and the channel's state were wrong |
-| [bug-finds-in-new-fixes](bug-finds-in-new-fixes.md) | Three open finds in the fixes to removals, devices and calls |
 | [bug-h264-order-count](bug-h264-order-count.md) | After a loss in open GOPs of H.264, players skipped pictures |
 | [bug-mpeg-ts-input](bug-mpeg-ts-input.md) | MPEG-TS was taken for other data, grouped wrongly, or ignored |
 | [bug-mpeg-ts-pictures](bug-mpeg-ts-pictures.md) | Ordinary MPEG-TS gave wrong pictures |

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Usage: build-release.sh [BINARY]
 # Builds dist/blindrelay-VERSION-TARGET.tar.gz for this machine's target, a Debian package if dpkg-deb is installed, and their
-# SHA-256 checksums. It needs the tools that scripts/build-player.sh names. With BINARY, it packs that and the pages in dist/.
+# SHA-256 checksums. It needs Python and the tools that scripts/build-player.sh names. With BINARY, it packs that and the pages in dist/.
 set -euo pipefail
 binary=${1:+$(realpath "$1")}
 cd "$(dirname "$0")/.."
@@ -25,12 +25,20 @@ publish_file() {
     echo "$output_directory/$1"
 }
 
+# copy_documents DIRECTORY: copies the manual, and each file of the checkout that its links lead to.
+copy_documents() {
+    local paths
+    paths=$(scripts/check-links.py --list README.md CHANGELOG.md LICENSE-APACHE LICENSE-MIT docs examples)
+    xargs -d '\n' cp --parents --target-directory "$1" <<<"$paths"
+}
+
 build_archive() {
     local name directory shell
     name=blindrelay-$version-$(rustc --print host-tuple)
     directory=$staging_directory/$name
     install -D "$binary" "$directory/blindrelay"
-    cp -R README.md CHANGELOG.md LICENSE-APACHE LICENSE-MIT deploy dist/{call,desk,player,studio} docs examples scenarios "$directory"
+    cp -R deploy dist/{call,desk,player,studio} scenarios "$directory"
+    copy_documents "$directory"
     mkdir "$directory/completions"
     for shell in bash fish zsh; do
         "$binary" completions "$shell" >"$directory/completions/blindrelay.$shell"
@@ -46,8 +54,8 @@ build_debian_package() {
     install -D "$binary" "$root/usr/bin/blindrelay"
     mkdir -p "$root"/{DEBIAN,usr/lib/systemd/system} "$share"/{blindrelay,doc/blindrelay,bash-completion/completions}
     cp -R deploy dist/{call,desk,player,studio} scenarios "$share/blindrelay"
-    cp -R README.md CHANGELOG.md LICENSE-APACHE LICENSE-MIT docs examples "$share/doc/blindrelay"
-    sed -i 's|/usr/local/bin/blindrelay|/usr/bin/blindrelay|' "$share"/blindrelay/deploy/*.{conf,service}
+    copy_documents "$share/doc/blindrelay"
+    sed -i 's|/usr/local/bin/blindrelay|/usr/bin/blindrelay|' "$share"/{,doc/}blindrelay/deploy/*.{conf,service}
     mv "$share"/blindrelay/deploy/*.service "$root/usr/lib/systemd/system"
     mv "$share/blindrelay/deploy/blindrelay-hosts" "$root/usr/bin"
     "$binary" completions bash >"$share/bash-completion/completions/blindrelay"
