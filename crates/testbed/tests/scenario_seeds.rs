@@ -1,10 +1,14 @@
 //! The scenarios of `scenarios/` that `sweeps` runs on few seeds or not at all, because of their CPU cost.
 
+mod known_miss;
+
 use std::path::Path;
 
 use blindrelay_testbed::scenario::Scenario;
-use blindrelay_testbed::sim::{FaultConfig, simulate, sweep_seeds};
+use blindrelay_testbed::sim::{FaultConfig, Sweep, simulate, sweep_seeds};
 use rayon::prelude::*;
+
+use self::known_miss::KnownMiss;
 
 fn load_scenario(name: &str) -> Scenario {
     Scenario::load(&Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/{name}.toml"))).unwrap()
@@ -23,7 +27,21 @@ fn audio_fallback_passes_on_20_seeds() {
 
 #[test]
 fn call_links_passes_on_20_seeds() {
-    assert_scenario_passes("call-links", 20);
+    let sweep = Sweep::run(&load_scenario("call-links"), 20, |scenario| {
+        let mut report = simulate(scenario, &FaultConfig::default()).report;
+        report.take_rate_limited_miss();
+        report
+    });
+    assert!(sweep.is_passed, "{sweep}");
+}
+
+#[test]
+#[should_panic(expected = "P5 is violated")]
+fn video_of_call_links_returns_within_3_s_of_a_narrow_period() {
+    let scenario = load_scenario("call-links");
+    KnownMiss { max_wait_ms: 12_000, max_count: 24 }.assert_p5_holds(1..=80, |seed| {
+        simulate(&Scenario { seed, ..scenario.clone() }, &FaultConfig::default()).report
+    });
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use blindrelay_testbed::record::ExemptionReason::{self, *};
 use blindrelay_testbed::report::{Report, Status};
-use blindrelay_testbed::scenario::Scenario;
+use blindrelay_testbed::scenario::{Scenario, ZoneLink};
 use blindrelay_testbed::sim::{FaultConfig, simulate};
 
 /// Returns a scenario of 12 s with four viewers and `events`, each of which lasts from 4 to 6 s unless it says otherwise.
@@ -109,8 +109,8 @@ fn a_readmission_is_exempt_only_if_its_handshakes_need_the_uplink_for_over_3_s()
 fn video_is_exempt_only_while_no_path_carries_it() {
     for (target, expected_exemptions) in [
         ("'relay:random', count = 2", vec![]),
-        ("'relay:all'", vec![(4.0, 6.0, NoVideoPath, 4), (4.0, 12.0, RateLimited, 4)]),
-        ("'viewer:random'", vec![(4.0, 6.0, NoVideoPath, 1), (4.0, 12.0, RateLimited, 1)]),
+        ("'relay:all'", vec![(4.0, 6.0, NoVideoPath, 4)]),
+        ("'viewer:random'", vec![(4.0, 6.0, NoVideoPath, 1)]),
     ] {
         let mut scenario = create_scenario(&[&format!("action = 'set_link', target = {target}, link = 'narrow'")]);
         scenario.links.get_mut("narrow").unwrap().bandwidth_kbps = 200.0;
@@ -128,24 +128,48 @@ fn a_run_that_is_exempt_throughout_is_not_judged() {
     assert!(report.to_string().contains("P5 not judged"), "{report}");
 }
 
-/// Returns whether the video is exempt at any time, behind links of `bandwidth_kbps` and with `events`.
-fn is_rate_limited(bandwidth_kbps: f64, events: &[&str]) -> bool {
+/// Returns a scenario with `events`, and 332 kbit/s of media on links of `bandwidth_kbps` and `loss_percent`.
+fn create_video_scenario(bandwidth_kbps: f64, loss_percent: f64, events: &[&str]) -> Scenario {
     let mut scenario = create_scenario(events);
-    scenario.links.get_mut("near").unwrap().bandwidth_kbps = bandwidth_kbps;
+    let link = scenario.links.get_mut("near").unwrap();
+    (link.bandwidth_kbps, link.loss_percent) = (bandwidth_kbps, loss_percent);
     scenario.media.get_mut("m").unwrap().video_kbps = 300.0;
-    list_exemptions(&scenario).iter().any(|(_, _, reason, _)| *reason == RateLimited)
+    scenario
+}
+
+fn count_clients_without_room_for_repair(scenario: &Scenario) -> u64 {
+    list_exemptions(scenario)
+        .iter()
+        .filter(|exemption| exemption.2 == NoRoomForRepair)
+        .map(|exemption| exemption.3)
+        .sum()
+}
+
+/// The media needs 381 kbit/s with its headers, and 544 with the repair of 20% loss.
+#[test]
+fn rate_limit_exempts_video_only_without_room_for_its_headers_and_repair() {
+    for (bandwidth_kbps, loss_percent, expected_count) in
+        [(375.0, 0.0, 4), (385.0, 0.0, 0), (540.0, 20.0, 4), (550.0, 20.0, 0)]
+    {
+        let scenario = create_video_scenario(bandwidth_kbps, loss_percent, &[]);
+        assert_eq!(count_clients_without_room_for_repair(&scenario), expected_count, "{bandwidth_kbps} kbit/s");
+    }
 }
 
 #[test]
-fn rate_limit_far_above_the_video_exempts_nothing() {
-    assert_eq!([630.0, 100_000.0].map(|bandwidth_kbps| is_rate_limited(bandwidth_kbps, &[])), [true, false]);
-}
-
-#[test]
-#[should_panic(expected = "the video is exempt during the fault")]
 fn rate_limit_exempts_no_video_while_a_relay_fault_lasts() {
     let event = "at_s = 0, duration_s = 12, action = 'partition', target = 'relay:random', peer = 'relay:all'";
-    assert!(!is_rate_limited(630.0, &[event]), "the video is exempt during the fault");
+    assert_eq!(list_exemptions(&create_video_scenario(630.0, 0.0, &[event])), []);
+}
+
+#[test]
+fn zone_link_exempts_only_the_video_of_a_zone_without_a_relay() {
+    for (events, expected_count) in [(&[][..], 0), (&["action = 'kill', target = 'relay:zone', count = 2"], 2)] {
+        let mut scenario = create_video_scenario(0.0, 0.0, events);
+        scenario.cluster.zone_count = 2;
+        scenario.simulator.zone_link = Some(ZoneLink { bandwidth_kbps: 700.0, datagrams_per_s: 1e6, queue_ms: 200.0 });
+        assert_eq!(count_clients_without_room_for_repair(&scenario), expected_count);
+    }
 }
 
 /// Of the 450 ms of audio that were captured during the pause, the first 150 ms have expired.

@@ -13,16 +13,24 @@ use super::Context;
 use super::faults::{Conditions, FaultTable, OTHER_SERVER};
 use crate::plan::{DRAIN_TIMEOUT, Fault, Member, Plan};
 use crate::record::{ClientExemptions, Exemption, ExemptionReason, Interruption, MAX_WAIT, RunTime, Schedule};
-use crate::scenario::{Effect, MediaProfile};
+use crate::scenario::{Effect, MediaProfile, ZoneLink};
+use crate::sim::{Bottleneck, BottleneckScope, find_zone};
 
 const MAX_LOSS_PERCENT: f64 = 20.0;
 const MAX_RTT_MS: f64 = 600.0;
 /// The interval at which the audience is compared with the relays' limit.
 const AUDIENCE_INTERVAL: Duration = Duration::from_millis(250);
-/// How long congestion control may go on omitting video after a rate limit has ended.
+/// A miss is reported as one behind a rate limit up to this long after the limit has ended.
 const RATE_RECOVERY_DURATION: Duration = Duration::from_secs(10);
-/// A path with this many times the rate of the video counts as one without a rate limit.
+/// For that report, a path with this many times the rate of the video has no limit.
 const UNLIMITED_RATE_RATIO: f64 = 20.0;
+/// The headers, tags and signatures of 80 frames a second.
+const FRAMING_KBPS: f64 = 24.0;
+/// A full datagram's UDP payload, and its length with the IP, UDP and link headers as a multiple of its media.
+const DATAGRAM_KBITS: f64 = 9.6;
+const HEADER_RATIO: f64 = 1.07;
+/// The datagrams that are repaired together: 0.2 s of a stream of 500 kbit/s.
+const BLOCK_DATAGRAM_COUNT: f64 = 10.0;
 /// The uplink bits of one viewer's handshake: an answer of 300 bytes. The checker does not import the product's size.
 const HANDSHAKE_BITS: f64 = 2400.0;
 
@@ -45,6 +53,11 @@ impl Route {
         Self { receiver, sender, min_kbps, video_kbps, has_video: video_kbps > media.audio_kbps }
     }
 
+    /// Returns the rate of the audio and the lowest rendition with all headers.
+    fn get_wire_kbps(&self) -> f64 {
+        (self.video_kbps + FRAMING_KBPS) * HEADER_RATIO
+    }
+
     pub fn is_broadcast(&self) -> bool {
         matches!(self.sender, Member::Publisher(_) | Member::Standby(_))
     }
@@ -65,6 +78,8 @@ struct RouteClass {
     has_video: bool,
     is_broadcast: bool,
     has_standby: bool,
+    /// The receiver's zone, if zones have limited links.
+    zone: Option<u32>,
 }
 
 /// The exemptions of each class of routes. They are valid until the next fault is announced.
@@ -85,6 +100,7 @@ impl ExemptionCache {
             has_video: route.has_video,
             is_broadcast: route.is_broadcast(),
             has_standby: route.get_standby_route(&context.plan).is_some(),
+            zone: find_limited_zone(&context.plan, route.receiver),
         };
         let compute = || Arc::new(compute_exemptions(context, faults, route));
         self.0.entry(class).or_insert_with(compute).clone()
@@ -102,6 +118,16 @@ fn get_goodput_kbps(profile: &LinkProfile) -> f64 {
 
 fn carries_rate(profile: &LinkProfile, kbps: f64) -> bool {
     get_goodput_kbps(profile) >= kbps
+}
+
+/// Returns the rate that a link delivers after its loss, less one standard deviation of the arrivals in a block.
+fn get_repaired_kbps(profile: &LinkProfile) -> f64 {
+    get_goodput_kbps(profile) / (1.0 + (profile.loss_percent / 100.0 / BLOCK_DATAGRAM_COUNT).sqrt())
+}
+
+/// Returns the zone of a relay or client, if zones have limited links.
+fn find_limited_zone(plan: &Plan, member: Member) -> Option<u32> {
+    plan.scenario.simulator.zone_link.as_ref().and(find_zone(member, plan.scenario.cluster.zone_count))
 }
 
 /// Returns when `fault` can disable its targets. A drained relay restarts after its exit, whose time is not planned.
@@ -125,11 +151,15 @@ impl Snapshot<'_> {
 
     /// Returns whether the server `peer` works, and the hop from `owner` to it is within P5's limits.
     fn can_reach(&self, owner: Member, peer: Member, kbps: f64) -> bool {
+        self.has_hop(owner, peer, &|profile| carries_rate(profile, kbps))
+    }
+
+    fn has_hop(&self, owner: Member, peer: Member, has_room: &dyn Fn(&LinkProfile) -> bool) -> bool {
         let is_usable = |direction| match self.conditions.get_impairment(owner, peer, direction) {
             Impairment::Clean => true,
             Impairment::Blocked => false,
             Impairment::Profile(profile) => {
-                profile.loss_percent <= MAX_LOSS_PERCENT && profile.rtt_ms <= MAX_RTT_MS && carries_rate(&profile, kbps)
+                profile.loss_percent <= MAX_LOSS_PERCENT && profile.rtt_ms <= MAX_RTT_MS && has_room(&profile)
             }
         };
         self.is_working(peer) && Direction::BOTH.into_iter().all(is_usable)
@@ -137,15 +167,19 @@ impl Snapshot<'_> {
 
     /// Returns the relays that the sender's frames can reach at `kbps`, and that the receiver can reach at that rate.
     fn list_serving_relays(&self, route: &Route, kbps: f64) -> Vec<Member> {
+        self.list_relays_on_paths(route, &|profile| carries_rate(profile, kbps))
+    }
+
+    fn list_relays_on_paths(&self, route: &Route, has_room: &dyn Fn(&LinkProfile) -> bool) -> Vec<Member> {
         let relays = (0..self.conditions.plan.scenario.cluster.relay_count).map(Member::Relay);
         let (mut supplied, mut unsupplied): (Vec<_>, Vec<_>) =
-            relays.partition(|relay| self.can_reach(route.sender, *relay, kbps));
+            relays.partition(|relay| self.has_hop(route.sender, *relay, has_room));
         let mut index = 0;
         while let Some(&parent) = supplied.get(index) {
-            supplied.extend(unsupplied.extract_if(.., |relay| self.can_reach(parent, *relay, kbps)));
+            supplied.extend(unsupplied.extract_if(.., |relay| self.has_hop(parent, *relay, has_room)));
             index += 1;
         }
-        supplied.retain(|relay| self.can_reach(route.receiver, *relay, kbps));
+        supplied.retain(|relay| self.has_hop(route.receiver, *relay, has_room));
         supplied
     }
 
@@ -196,6 +230,40 @@ impl Snapshot<'_> {
             |egress_kbps| count_viewers(plan, period) as f64 * route.video_kbps <= egress_kbps * relay_count as f64;
         carries_rate(&link, route.video_kbps * (link.competing_flow_count + 1.0))
             && get_egress_limit_kbps(plan, route).is_none_or(has_room)
+    }
+
+    /// Returns whether a path, and the receiver's equal share of each shared limit during `period`, carry the audio and the
+    /// lowest rendition with their headers and repair.
+    fn has_room_for_repair(&self, context: &Context, route: &Route, period: &Range<Duration>) -> bool {
+        let (plan, link, wire_kbps) =
+            (self.conditions.plan, self.get_access_link(route.receiver), route.get_wire_kbps());
+        let relays = self.list_relays_on_paths(route, &|profile| get_repaired_kbps(profile) >= wire_kbps);
+        let sent_kbps = wire_kbps / get_repaired_kbps(&LinkProfile { bandwidth_kbps: 1.0, ..link });
+        let has_share = |kbps: f64, client_count: f64| kbps >= sent_kbps * client_count;
+        let get_kbps = |kbps: f64, datagrams_per_s: f64| kbps.min(datagrams_per_s * DATAGRAM_KBITS);
+        let viewer_count = count_viewers(plan, period) as f64;
+        let client_count =
+            viewer_count + plan.scenario.calls.as_ref().map_or(0.0, |calls| 2.0 * f64::from(calls.count));
+        let fits_bottleneck = |limit: &Bottleneck| {
+            let is_avoidable = matches!(limit.scope, BottleneckScope::RelayUplink(index) if relays.iter().any(|relay| *relay != Member::Relay(index)));
+            is_avoidable
+                || !limit.period.contains(&period.start)
+                || has_share(get_kbps(limit.bytes_per_s / 125.0, limit.datagrams_per_s), client_count)
+        };
+        let fits_zone_link = |limit: &ZoneLink| {
+            let zone = find_limited_zone(plan, route.receiver);
+            let has_local_relay = relays.iter().any(|relay| find_limited_zone(plan, *relay) == zone);
+            let zone_client_count = client_count / f64::from(plan.scenario.cluster.zone_count.max(1));
+            has_share(
+                get_kbps(limit.bandwidth_kbps, limit.datagrams_per_s),
+                if has_local_relay { 1.0 } else { zone_client_count },
+            )
+        };
+        !relays.is_empty()
+            && get_repaired_kbps(&link) >= wire_kbps * (link.competing_flow_count + 1.0)
+            && get_egress_limit_kbps(plan, route).is_none_or(|kbps| has_share(kbps * relays.len() as f64, viewer_count))
+            && context.bottleneck.as_ref().is_none_or(fits_bottleneck)
+            && plan.scenario.simulator.zone_link.as_ref().is_none_or(fits_zone_link)
     }
 
     /// Returns the rate that the media leaves of the sender's uplink. The video counts only if it fits.
@@ -270,13 +338,15 @@ fn compute_exemptions(context: &Context, faults: &FaultTable, route: Route) -> C
         drained.exemptions.retain(|exemption| !result.exemptions.contains(exemption));
         result.drain_exemptions = drained.exemptions;
         result.relay_outages = drained.relay_outages;
+        result.rate_limited_periods = drained.rate_limited_periods;
     }
     result
 }
 
 /// Examines each period in which nothing changes. `is_drain_disabling` decides whether drained relays count as down.
 fn scan_periods(context: &Context, faults: &FaultTable, route: Route, is_drain_disabling: bool) -> ClientExemptions {
-    let Context { plan, hostile_periods, bottleneck_period, .. } = context;
+    let Context { plan, hostile_periods, .. } = context;
+    let bottleneck_period = context.bottleneck.as_ref().map(|bottleneck| bottleneck.period.clone());
     let duration = plan.scenario.get_duration();
     let viewer_limit = get_viewer_limit(plan, &route);
     let readmissions = list_readmissions(plan, faults, &route);
@@ -341,7 +411,7 @@ fn scan_periods(context: &Context, faults: &FaultTable, route: Route, is_drain_d
             || bottleneck_period.as_ref().is_some_and(|period| period.contains(&start));
         if route.has_video && has_rate_limit {
             let end = duration.min(end + RATE_RECOVERY_DURATION);
-            add_exemption(&mut result.exemptions, start..end, ExemptionReason::RateLimited);
+            result.rate_limited_periods.push(convert_period(start..end));
         }
         let common_reason = if !snapshot.is_working(route.receiver) {
             Some(ExemptionReason::ClientPaused)
@@ -364,6 +434,8 @@ fn scan_periods(context: &Context, faults: &FaultTable, route: Route, is_drain_d
         let has_room = !is_audio_only && snapshot.has_share_for_video(&route, video_relay_count, &(start..end));
         if route.has_video && !has_room {
             add_exemption(&mut result.exemptions, start..end, ExemptionReason::NoVideoPath);
+        } else if route.has_video && !snapshot.has_room_for_repair(context, &route, &(start..end)) {
+            add_exemption(&mut result.exemptions, start..end, ExemptionReason::NoRoomForRepair);
         }
     }
     // Handshakes that fit into P5's bound do not prevent it.

@@ -58,7 +58,7 @@ pub struct Context {
     /// Each relay that the driver makes hostile outside the scenario's events, with the period in run time.
     pub hostile_periods: Vec<(Member, Range<Duration>)>,
     /// The period in which the driver limits a queue that many links share, outside the scenario.
-    pub bottleneck_period: Option<Range<Duration>>,
+    pub bottleneck: Option<crate::sim::Bottleneck>,
 }
 
 impl Context {

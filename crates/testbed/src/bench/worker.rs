@@ -87,14 +87,8 @@ fn run_job() -> anyhow::Result<()> {
             |instruction| matches!(instruction, Instruction::Fault(fault) if fault_sender.send(fault.clone()).is_ok()),
         )
     });
-    let context = Arc::new(Context {
-        plan,
-        deployment,
-        origin,
-        clocks: None,
-        hostile_periods: Vec::new(),
-        bottleneck_period: None,
-    });
+    let context =
+        Arc::new(Context { plan, deployment, origin, clocks: None, hostile_periods: Vec::new(), bottleneck: None });
     let worker = Worker { config: *config, context, earlier_faults };
     match (&worker.config.job, credentials) {
         (Job::Relay(index), _) => worker.run_relay(*index, &faults),

@@ -33,12 +33,12 @@ pub enum ExemptionReason {
     /// No path has room for the lowest rendition. It applies only to waits for a picture.
     #[strum(to_string = "no path has room for the video, for pictures only")]
     NoVideoPath,
-    /// Every path has had a rate limit within 10 s, behind which P5 promises no video. It applies only to a period without a picture that
-    /// follows no relay fault, so joins and resumptions of the video are still judged.
+    /// No path has room for the lowest rendition with its headers and repair. It applies only to a period without a picture
+    /// that follows no relay fault, so joins and resumptions of the video are still judged.
     #[strum(
-        to_string = "every path has had a rate limit within 10 s, for periods without a picture that follow no relay fault"
+        to_string = "no path has room for the video's repair, for periods without a picture that follow no relay fault"
     )]
-    RateLimited,
+    NoRoomForRepair,
     /// Another reason applies once a drained relay has exited, for the event's `duration_s` within the period.
     /// A draining relay refuses joiners, who are therefore exempt for the whole period.
     #[strum(to_string = "a drained relay refuses joiners, and is down for its duration_s within this period")]
@@ -69,6 +69,8 @@ pub(super) struct WaitScope {
     pub is_video: bool,
     /// Whether that wait neither is a resumption nor starts within 3 s of a relay fault.
     pub is_steady_video: bool,
+    /// Whether to leave out [`ClientExemptions::rate_limited_periods`] too. That only classifies a miss.
+    pub excludes_rate_limits: bool,
     /// Whether the client joins, so that a draining relay refuses it.
     pub is_join: bool,
     /// Whether the client needs a free slot at a relay.
@@ -83,17 +85,17 @@ impl WaitScope {
             ExemptionReason::RelaysFull => self.needs_relay,
             ExemptionReason::Readmission => self.restart_time.is_some_and(|time| time <= exemption.start),
             ExemptionReason::NoVideoPath => self.is_video,
-            ExemptionReason::RateLimited => self.is_steady_video,
+            ExemptionReason::NoRoomForRepair => self.is_steady_video,
             _ => true,
         }
     }
 
     /// Returns the length of the union of the parts of `period` that the applicable `exemptions` cover.
-    fn sum_exemptions<'a>(&self, exemptions: impl Iterator<Item = &'a Exemption>, period: &Range<RunTime>) -> Duration {
+    fn sum_exemptions(&self, exemptions: impl Iterator<Item = Exemption>, period: &Range<RunTime>) -> Duration {
         let mut covered: Vec<_> = exemptions.filter(|exemption| self.is_covered(exemption)).collect();
         covered.sort_unstable();
         let mut start = period.start;
-        let add_overlap = |exemption: &Exemption| {
+        let add_overlap = |exemption: Exemption| {
             let overlap = exemption.get_overlap(&(start..period.end));
             start = start.max(exemption.end);
             overlap
@@ -113,6 +115,8 @@ pub struct ClientExemptions {
     pub drains: Vec<(Range<RunTime>, Duration)>,
     /// The periods in which the links are too narrow for the video, so that any frame ends a join.
     pub audio_only_periods: Vec<Range<RunTime>>,
+    /// The periods in which every path has a rate limit, or had one recently. They exempt nothing.
+    pub rate_limited_periods: Vec<Range<RunTime>>,
     /// If the scenario limits the relays: each relay with a period in which it cannot serve the client.
     pub relay_outages: Vec<(u16, Range<RunTime>)>,
 }
@@ -124,11 +128,16 @@ fn is_overlapping(first: &Range<RunTime>, second: &Range<RunTime>) -> bool {
 impl ClientExemptions {
     /// Returns the part of `period` in which the clock of a wait with `scope` runs.
     pub(super) fn get_judged_duration(&self, period: Range<RunTime>, scope: WaitScope) -> Duration {
-        let stopped_duration = scope.sum_exemptions(self.exemptions.iter(), &period);
+        let reason = ExemptionReason::NoRoomForRepair;
+        let rate_limits = self.rate_limited_periods.iter().filter(|_| scope.excludes_rate_limits);
+        let rate_limits = rate_limits.map(|period| Exemption { start: period.start, end: period.end, reason });
+        let exemptions = self.exemptions.iter().copied().chain(rate_limits);
+        let stopped_duration = scope.sum_exemptions(exemptions.clone(), &period);
         // The product chooses when a drained relay exits, and the scenario for how long it is down.
         let drains = self.drains.iter().filter(|(drain_period, _)| is_overlapping(drain_period, &period));
         let downtime = drains.fold(Duration::ZERO, |sum, (_, downtime)| sum.saturating_add(*downtime));
-        let max_stopped_duration = scope.sum_exemptions(self.exemptions.iter().chain(&self.drain_exemptions), &period);
+        let max_stopped_duration =
+            scope.sum_exemptions(exemptions.chain(self.drain_exemptions.iter().copied()), &period);
         let limit = if scope.is_join { Duration::MAX } else { stopped_duration.saturating_add(downtime) };
         (period.end - period.start).saturating_sub(max_stopped_duration.min(limit))
     }
@@ -150,6 +159,7 @@ impl ClientExemptions {
         let scope = WaitScope {
             is_video: false,
             is_steady_video: false,
+            excludes_rate_limits: false,
             is_join: false,
             needs_relay: false,
             restart_time: None,

@@ -251,12 +251,10 @@ fn audio_does_not_end_a_wait_for_video() {
 }
 
 #[test]
-fn a_rate_limit_exempts_no_video_that_stops_at_or_soon_after_a_relay_fault() {
-    for (start_ms, expected_status) in
-        [(9000, Status::Violated), (12_100, Status::Violated), (14_000, Status::PartlyExamined)]
-    {
+fn a_lack_of_room_for_repair_exempts_no_video_that_stops_at_or_soon_after_a_relay_fault() {
+    for (start_ms, expected_status) in [(9000, Status::Violated), (12_100, Status::Violated), (14_000, Status::Held)] {
         let mut fixture = Fixture::new();
-        fixture.viewer.set_exemptions(Arc::new(create_exemptions(ExemptionReason::RateLimited, 0..23_000)));
+        fixture.viewer.set_exemptions(Arc::new(create_exemptions(ExemptionReason::NoRoomForRepair, 0..23_000)));
         fixture.deliver_frames(0..start_ms, true);
         fixture.has_video = false;
         fixture.deliver_frames(start_ms..23_000, true);
@@ -265,19 +263,22 @@ fn a_rate_limit_exempts_no_video_that_stops_at_or_soon_after_a_relay_fault() {
 }
 
 #[test]
-fn video_that_stops_for_over_3_s_behind_a_rate_limit_is_reported_as_not_judged() {
-    for (end_ms, expected_verdict) in [(6000, "P5 held"), (8000, "P5 not judged in full")] {
+fn video_that_stops_for_over_3_s_behind_a_rate_limit_is_a_miss_of_its_own_kind() {
+    for (end_ms, limit_end_ms, expected_status, is_rate_limited) in [
+        (6000, 23_000, Status::Held, false),
+        (8000, 23_000, Status::Violated, true),
+        (8000, 4500, Status::Violated, false),
+    ] {
         let mut fixture = Fixture::new();
-        fixture.viewer.set_exemptions(Arc::new(create_exemptions(ExemptionReason::RateLimited, 0..23_000)));
+        let rate_limited_periods = Vec::from([get_time(0)..get_time(limit_end_ms)]);
+        fixture.viewer.set_exemptions(Arc::new(ClientExemptions { rate_limited_periods, ..Default::default() }));
         for (range_ms, has_video) in [(0..4000, true), (4000..end_ms, false), (end_ms..23_000, true)] {
             fixture.has_video = has_video;
             fixture.deliver_frames(range_ms, true);
         }
-        let scenario = fixture.scenario.clone();
-        let report = fixture.finish();
-        assert!(report.to_string().contains(expected_verdict), "{report}");
-        let sweep = crate::sim::Sweep::run(&scenario, 2, |_| report.clone());
-        assert_eq!(sweep.to_string().contains("2/2 P5 not judged"), end_ms == 8000, "{sweep}");
+        let mut report = fixture.finish();
+        assert_eq!(report.promises[4].status, expected_status, "{report}");
+        assert_eq!(report.take_rate_limited_miss().is_some(), is_rate_limited, "{report}");
     }
 }
 

@@ -74,7 +74,7 @@ pub struct Wait {
     pub judged_ms: u32,
     /// The part that only [`Readmission`](super::ExemptionReason::Readmission) exempts.
     pub readmission_ms: u32,
-    /// The part that only [`RateLimited`](super::ExemptionReason::RateLimited) exempts.
+    /// For a period without a picture that follows no relay fault: the part of `judged_ms` behind a rate limit.
     pub rate_limited_ms: u32,
     /// For a readmission or a join, the first restart of the publisher during the wait, or else the last before it.
     pub restart_time: Option<RunTime>,
@@ -114,6 +114,7 @@ impl Recorder {
         };
         let scope = WaitScope {
             is_steady_video: kind == WaitKind::VideoGap && !self.schedule.interruptions.iter().any(is_recent_fault),
+            excludes_rate_limits: false,
             is_video: kind.is_video(),
             is_join: kind == WaitKind::Join,
             needs_relay: relay.is_none_or(|relay| exemptions.has_outage(relay, &(last_send_time..end))),
@@ -127,7 +128,8 @@ impl Recorder {
         let get_judged_ms = |scope| round_up_to_ms(exemptions.get_judged_duration(start..end, scope)) as u32;
         let judged_ms = get_judged_ms(scope);
         let readmission_ms = get_judged_ms(WaitScope { restart_time: None, ..scope }).saturating_sub(judged_ms);
-        let rate_limited_ms = get_judged_ms(WaitScope { is_steady_video: false, ..scope }).saturating_sub(judged_ms);
+        let rate_limited_ms =
+            judged_ms - get_judged_ms(WaitScope { excludes_rate_limits: scope.is_steady_video, ..scope });
         self.record.waits.push(Wait {
             kind,
             member: info.member,

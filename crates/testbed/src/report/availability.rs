@@ -82,7 +82,8 @@ fn list_viewer_shares(record: &Record) -> impl Iterator<Item = (f64, &DecodedSha
 
 pub(super) fn count_misses(record: &Record) -> MissReport {
     let mut wait_counts = BTreeMap::new();
-    for wait in record.waits.iter().filter(|wait| wait.judged_ms > MAX_WAIT_MS) {
+    let long_waits = record.waits.iter().filter(|wait| wait.judged_ms > MAX_WAIT_MS);
+    for wait in long_waits.clone() {
         *wait_counts.entry(wait.kind).or_default() += 1;
     }
     let low_shares = list_viewer_shares(record).filter(|(percent, _)| *percent < MIN_DECODED_PERCENT);
@@ -90,6 +91,9 @@ pub(super) fn count_misses(record: &Record) -> MissReport {
         list_link_shares(&sum_frames_by_link(record)).filter(|(percent, _)| *percent < MIN_DECODED_PERCENT).count();
     MissReport {
         wait_counts,
+        rate_limited_count: long_waits.filter(|wait| wait.judged_ms - wait.rate_limited_ms <= MAX_WAIT_MS).count()
+            as u64,
+        max_wait_ms: record.waits.iter().map(|wait| wait.judged_ms).max().unwrap_or(0),
         undecoded_viewer_count: low_shares.count() as u64,
         undecoded_link_count: low_link_count as u64,
     }
@@ -101,8 +105,21 @@ impl Report {
     pub fn take_partial_miss(&mut self) -> Option<String> {
         let is_partial =
             self.misses.wait_counts.keys().all(|kind| kind.is_video()) && self.misses.undecoded_link_count == 0;
+        is_partial.then(|| self.take_miss()).flatten()
+    }
+
+    /// Like [`take_partial_miss`](Self::take_partial_miss), if only periods without a picture behind a rate limit violate P5.
+    pub fn take_rate_limited_miss(&mut self) -> Option<String> {
+        let MissReport { wait_counts, rate_limited_count, undecoded_viewer_count, undecoded_link_count, .. } =
+            &self.misses;
+        let other_count =
+            wait_counts.values().sum::<u64>() - rate_limited_count + undecoded_viewer_count + undecoded_link_count;
+        (other_count == 0).then(|| self.take_miss()).flatten()
+    }
+
+    fn take_miss(&mut self) -> Option<String> {
         let is_missed = |promise: &PromiseReport| promise.name == "P5" && promise.status == Status::Violated;
-        let index = self.promises.iter().position(is_missed).filter(|_| is_partial)?;
+        let index = self.promises.iter().position(is_missed)?;
         Some(self.promises.remove(index).details.join("; "))
     }
 }
@@ -128,23 +145,6 @@ fn evaluate_waits(scenario: &Scenario, record: &Record, misses: &MissReport, pro
         }
         promise.details.push(detail);
     }
-}
-
-/// A rate limit does not show that the video could not arrive, unlike the other exemptions. So P5 has not held if a wait
-/// is within its bound only for that reason.
-fn report_unjudged_video(scenario: &Scenario, record: &Record, promise: &mut PromiseReport) {
-    let get_duration_ms = |wait: &&Wait| wait.judged_ms + wait.rate_limited_ms;
-    let waits = record.waits.iter().filter(|wait| wait.judged_ms <= MAX_WAIT_MS && get_duration_ms(wait) > MAX_WAIT_MS);
-    let Some(longest) = waits.clone().max_by_key(get_duration_ms) else { return };
-    if promise.status != Status::Violated {
-        promise.status = Status::PartlyExamined;
-    }
-    promise.details.push(format!(
-        "not judged: {} period(s) of over {MAX_WAIT_MS} ms without a picture behind a rate limit; the longest took {} ms ({})",
-        waits.count(),
-        get_duration_ms(&longest),
-        describe_wait(scenario, longest),
-    ));
 }
 
 fn evaluate_decoded_share(scenario: &Scenario, record: &Record, misses: &MissReport, promise: &mut PromiseReport) {
@@ -178,7 +178,9 @@ pub(super) fn evaluate_availability(scenario: &Scenario, record: &Record, report
     let mut promise = PromiseReport { name: "P5", title, status: Status::NotExamined, details: Vec::new() };
     evaluate_waits(scenario, record, misses, &mut promise);
     evaluate_decoded_share(scenario, record, misses, &mut promise);
-    report_unjudged_video(scenario, record, &mut promise);
+    if let count @ 1.. = misses.rate_limited_count {
+        promise.details.push(format!("{count} of the periods without a picture were behind a rate limit"));
+    }
     for ExemptionReport { start_s, end_s, reason, client_count } in exemptions.iter().take(MAX_LISTED_EXEMPTION_COUNT) {
         promise
             .details

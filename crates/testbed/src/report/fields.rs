@@ -292,9 +292,6 @@ pub enum Status {
     /// The run had no case to examine, or only exempt ones.
     #[strum(to_string = "not judged")]
     NotExamined,
-    /// No judged case broke it, but for some waits of over 3 s the testbed cannot tell whether they were avoidable.
-    #[strum(to_string = "not judged in full")]
-    PartlyExamined,
 }
 
 /// The verdict on one promise.
@@ -315,6 +312,10 @@ pub struct PromiseReport {
 pub struct MissReport {
     /// The number of waits of over 3 s, for each kind that has any.
     pub wait_counts: BTreeMap<WaitKind, u64>,
+    /// How many of them are periods without a picture behind a rate limit, and follow no relay fault.
+    pub rate_limited_count: u64,
+    /// The longest wait, without its exempt part.
+    pub max_wait_ms: u32,
     /// The number of viewers that decoded less than 99% of the arriving frames.
     pub undecoded_viewer_count: u64,
     /// The number of link profiles whose viewers together did.

@@ -68,7 +68,7 @@ pub(super) fn render_page(report: &Report) -> String {
     let escape = |text: &str| encode_safe(text).into_owned();
     let promises = report.promises.iter().map(|promise| {
         let status = match promise.status {
-            Status::NotExamined | Status::PartlyExamined => promise.status.to_string(),
+            Status::NotExamined => promise.status.to_string(),
             status => render_verdict(status == Status::Held, &status.to_string()),
         };
         let details: String = promise.details.iter().map(|line| format!("<small>{}</small>", escape(line))).collect();

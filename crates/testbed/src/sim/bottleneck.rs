@@ -85,7 +85,17 @@ impl SharedQueue {
     }
 }
 
-/// The links of all zones. Relays and clients are inside their zones, and every other member is outside all of them.
+/// Returns the zone of a relay or client. Every other member is outside all zones.
+pub(crate) fn find_zone(member: Member, zone_count: u32) -> Option<u32> {
+    match member {
+        Member::Relay(index) | Member::Viewer(index) | Member::Caller(index) | Member::Listener(index) => {
+            Some(index % zone_count.max(1))
+        }
+        _ => None,
+    }
+}
+
+/// The links of all zones.
 pub(super) struct ZoneQueues {
     /// For each zone, the queue of what leaves it and that of what enters it.
     queues: Vec<[SharedQueue; 2]>,
@@ -104,20 +114,12 @@ impl ZoneQueues {
         Self { queues: (0..zone_count.max(1)).map(create_pair).collect() }
     }
 
-    fn find_zone(&self, member: Member) -> Option<usize> {
-        match member {
-            Member::Relay(index) | Member::Viewer(index) | Member::Caller(index) | Member::Listener(index) => {
-                Some(index as usize % self.queues.len())
-            }
-            _ => None,
-        }
-    }
-
     /// Returns the queues between `sender` and `receiver`.
     pub fn find_queues(&mut self, sender: Member, receiver: Member) -> impl Iterator<Item = &mut SharedQueue> {
-        let zones = [self.find_zone(sender), self.find_zone(receiver)];
+        let zones = [sender, receiver].map(|member| find_zone(member, self.queues.len() as u32));
         self.queues.iter_mut().enumerate().filter_map(move |(zone, pair)| {
-            let direction = zones.iter().position(|other| *other == Some(zone)).filter(|_| zones[0] != zones[1])?;
+            let direction =
+                zones.iter().position(|other| *other == Some(zone as u32)).filter(|_| zones[0] != zones[1])?;
             Some(&mut pair[direction])
         })
     }

@@ -24,6 +24,7 @@ use anyhow::Context as _;
 use indicatif::ProgressBar;
 use rayon::prelude::*;
 
+pub(crate) use self::bottleneck::find_zone;
 pub use self::bottleneck::{Bottleneck, BottleneckScope, OfferedLoad};
 pub use self::random::generate_schedule;
 pub use self::sweep::{BoundSummary, Sweep, sweep_seeds};
@@ -115,13 +116,24 @@ pub fn simulate_random(seed: u64) -> Simulation {
     simulate(&scenario, &FaultConfig::default())
 }
 
-/// Runs the random schedules of `seeds` on the current thread pool. Returns each failing seed with its failures.
-pub fn run_random_batch(seeds: std::ops::Range<u64>, progress: &ProgressBar) -> Vec<(u64, String)> {
+/// A random schedule that failed.
+struct FailedSchedule {
+    seed: u64,
+    description: String,
+    /// Whether its only failures are periods without a picture behind a rate limit.
+    is_rate_limited: bool,
+}
+
+/// Runs the random schedules of `seeds` on the current thread pool.
+fn run_random_batch(seeds: std::ops::Range<u64>, progress: &ProgressBar) -> Vec<FailedSchedule> {
     let describe_failure = |seed| {
-        let failures = catch_unwind(AssertUnwindSafe(|| simulate_random(seed).report.list_failures()));
-        let failures = failures.unwrap_or_else(|_| vec!["a node panicked".to_owned()]);
+        let outcome = catch_unwind(AssertUnwindSafe(|| {
+            let mut report = simulate_random(seed).report;
+            (report.list_failures(), report.take_rate_limited_miss().is_some() && report.list_failures().is_empty())
+        }));
+        let (failures, is_rate_limited) = outcome.unwrap_or_else(|_| (vec!["a node panicked".to_owned()], false));
         progress.inc(1);
-        (!failures.is_empty()).then(|| (seed, failures.join(" | ")))
+        (!failures.is_empty()).then(|| FailedSchedule { seed, description: failures.join(" | "), is_rate_limited })
     };
     seeds.into_par_iter().filter_map(describe_failure).collect()
 }
@@ -137,8 +149,9 @@ fn run_batch(first_seed: u64, count: u64, failure_directory: Option<&Path>) -> a
     let failures = run_random_batch(first_seed..first_seed + count, &progress);
     progress.finish_and_clear();
     let mut output = io::stdout().lock();
-    for (seed, failure) in &failures {
-        writeln!(output, "seed {seed}: {failure}")?;
+    for FailedSchedule { seed, description, is_rate_limited } in &failures {
+        let note = if *is_rate_limited { " (only pictures behind a rate limit)" } else { "" };
+        writeln!(output, "seed {seed}{note}: {description}")?;
         save_schedule(*seed, failure_directory)?;
     }
     if failures.is_empty() {
@@ -147,8 +160,10 @@ fn run_batch(first_seed: u64, count: u64, failure_directory: Option<&Path>) -> a
     }
     writeln!(
         output,
-        "FAILED: {} of {count} random schedules; repeat one with `sim --random 1 --seed SEED`",
-        failures.len()
+        "FAILED: {} of {count} random schedules, {} of them only by pictures behind a rate limit; \
+         repeat one with `sim --random 1 --seed SEED`",
+        failures.len(),
+        failures.iter().filter(|failure| failure.is_rate_limited).count()
     )?;
     Ok(ExitCode::FAILURE)
 }

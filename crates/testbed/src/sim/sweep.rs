@@ -37,7 +37,7 @@ pub struct Sweep {
     pub seed_count: usize,
     /// Each violated promise and each error, with its seed.
     pub violations: Vec<(u64, String)>,
-    /// The seeds on which P5 was not judged, or not in full.
+    /// The seeds on which P5 was not judged.
     pub unjudged_seeds: Vec<u64>,
     /// One entry for each of the report's `expectations`.
     pub bounds: Vec<BoundSummary>,
@@ -52,7 +52,7 @@ pub fn sweep_seeds(scenario: &Scenario, seed_count: usize) -> Sweep {
 
 fn is_unjudged(report: &Report) -> bool {
     let availability = report.promises.iter().find(|promise| promise.name == "P5");
-    availability.is_some_and(|promise| matches!(promise.status, Status::NotExamined | Status::PartlyExamined))
+    availability.is_some_and(|promise| promise.status == Status::NotExamined)
 }
 
 /// Returns the distance of the value from its nearest bound. It is negative for a miss.
@@ -118,7 +118,7 @@ impl Display for Sweep {
             writeln!(formatter, "ok     {seed_count}/{seed_count} no promise violated")?;
         }
         if let count @ 1.. = self.unjudged_seeds.len() {
-            writeln!(formatter, "note   {count}/{seed_count} P5 not judged in full, seeds {:?}", self.unjudged_seeds)?;
+            writeln!(formatter, "note   {count}/{seed_count} P5 not judged, seeds {:?}", self.unjudged_seeds)?;
         }
         for bound in &self.bounds {
             let verdict = if bound.is_met { "ok" } else { "FAILED" };

@@ -105,7 +105,6 @@ impl<'a> World<'a> {
         let hostile_periods = simulator.control_faults.iter().map(get_hostile_period).collect();
         let bottleneck =
             fault_config.bottleneck.as_ref().filter(|it| it.datagrams_per_s.min(it.bytes_per_s).is_finite());
-        let bottleneck_period = bottleneck.map(|bottleneck| bottleneck.period.clone());
         let mut wire = Wire::default();
         wire.shared_queue =
             fault_config.bottleneck.clone().map(|bottleneck| SharedQueue::new(bottleneck, START + WARM_UP));
@@ -121,7 +120,7 @@ impl<'a> World<'a> {
                 origin: START + WARM_UP,
                 clocks,
                 hostile_periods,
-                bottleneck_period,
+                bottleneck: bottleneck.cloned(),
             }),
             fault_config,
             now: get_now(START),

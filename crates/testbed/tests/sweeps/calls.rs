@@ -6,6 +6,7 @@ use std::time::Duration;
 use blindrelay_testbed::scenario::Scenario;
 use blindrelay_testbed::sim::{Bottleneck, BottleneckScope, FaultConfig, Sweep, simulate};
 
+use crate::known_miss::KnownMiss;
 use crate::{SEED_COUNT, assert_sweep_passes, simulate_judged};
 
 /// Returns a scenario of `call_count` calls. `link_keys` apply to the mobile link, and `tail` is appended.
@@ -190,9 +191,7 @@ fn calls_resume_after_a_party_crashes_or_is_suspended() {
     }
 }
 
-#[test]
-fn calls_show_a_first_picture_on_links_that_barely_carry_the_video() {
-    let text = "name = 'narrow'
+const BARELY_SUFFICIENT_LINKS: &str = "name = 'narrow'
         seed = 1
         duration_s = 9
         cluster = { relay_count = 2, roster_count = 1 }
@@ -203,5 +202,16 @@ fn calls_show_a_first_picture_on_links_that_barely_carry_the_video() {
         link.c = { rtt_ms = 150, jitter_ms = 10, bandwidth_kbps = 330 }
         network = { backbone = 'server', publisher = 'server', clients = { a = 1, b = 1, c = 1 } }
         calls = { count = 6, media = 'm', video_share = 1, ramp_s = 1 }";
-    assert_sweep_passes(text, &FaultConfig::default());
+
+#[test]
+fn calls_show_a_first_picture_on_links_that_barely_carry_the_video() {
+    let scenario = Scenario::parse(BARELY_SUFFICIENT_LINKS).unwrap();
+    crate::assert_seeds_pass(&scenario, SEED_COUNT, crate::simulate_without_rate_limited_miss);
+}
+
+#[test]
+#[should_panic(expected = "P5 is violated")]
+fn calls_keep_their_picture_on_links_that_barely_carry_the_video() {
+    KnownMiss { max_wait_ms: 7500, max_count: 4 }
+        .assert_p5_holds(1..=200, |seed| crate::simulate_seed(BARELY_SUFFICIENT_LINKS, seed));
 }

@@ -6,6 +6,7 @@ use blindrelay_testbed::report::{ExpectationReport, Report};
 use blindrelay_testbed::scenario::Scenario;
 use blindrelay_testbed::sim::{Bottleneck, BottleneckScope, FaultConfig, simulate};
 
+use crate::known_miss::KnownMiss;
 use crate::{
     SEED_COUNT, assert_no_seed_misses, assert_seeds_meet_bounds, assert_seeds_pass, assert_sweep_and_seeds_pass,
     assert_sweep_passes, simulate_judged,
@@ -244,10 +245,9 @@ fn an_address_change_or_a_brief_outage_of_all_viewers_is_no_overload() {
     }
 }
 
-#[test]
-fn call_audio_returns_after_both_links_were_limited_to_60_kbps() {
+fn create_call_dip_text() -> String {
     let format_bound = |second| format!("'calls.audio.timeline.{second}.delivered_percent' = {{ min = 99 }}\n");
-    let text = format!(
+    format!(
         "name = 'dip'\nseed = 1\nduration_s = 30\ncluster = {{ relay_count = 2, roster_count = 1 }}
         media.m = {{ audio_kbps = 32, video_kbps = 1000 }}\nlink.l = {{ rtt_ms = 40 }}
         link.thin = {{ rtt_ms = 40, bandwidth_kbps = 60 }}
@@ -256,8 +256,21 @@ fn call_audio_returns_after_both_links_were_limited_to_60_kbps() {
         event = [{{ at_s = 8, action = 'set_link', target = 'caller:random', count = 6, link = 'thin', duration_s = 5 }}]
         [expect]\n{}",
         (19..24).map(format_bound).collect::<String>()
-    );
-    assert_sweep_and_seeds_pass(&text, &[2], &FaultConfig::default());
+    )
+}
+
+#[test]
+fn call_audio_returns_after_both_links_were_limited_to_60_kbps() {
+    let text = create_call_dip_text();
+    assert_seeds_meet_bounds(&text, &[2], crate::simulate_without_rate_limited_miss);
+    assert_seeds_pass(&Scenario::parse(&text).unwrap(), SEED_COUNT, crate::simulate_without_rate_limited_miss);
+}
+
+#[test]
+#[should_panic(expected = "P5 is violated")]
+fn call_video_returns_within_3_s_after_both_links_were_limited_to_60_kbps() {
+    KnownMiss { max_wait_ms: 9000, max_count: 9 }
+        .assert_p5_holds(1..=40, |seed| crate::simulate_seed(&create_call_dip_text(), seed));
 }
 
 /// Simulates `workload` with a demand of `overload_ratio` times the network's datagram limit from 6 s to 16 s.

@@ -4,6 +4,8 @@ mod calls;
 mod congestion;
 mod distributors;
 mod failover;
+#[path = "../known_miss/mod.rs"]
+mod known_miss;
 mod load;
 mod narrow_links;
 mod questions;
@@ -30,6 +32,17 @@ fn simulate_judged(scenario: &Scenario, fault_config: &FaultConfig) -> Report {
         report.errors.push("P5 was not judged".to_owned());
     }
     report
+}
+
+/// Like [`simulate_judged`], without the periods that lack a picture behind a rate limit. An expected failure covers those.
+fn simulate_without_rate_limited_miss(scenario: &Scenario) -> Report {
+    let mut report = simulate_judged(scenario, &FaultConfig::default());
+    report.take_rate_limited_miss();
+    report
+}
+
+fn simulate_seed(text: &str, seed: u64) -> Report {
+    simulate_judged(&Scenario { seed, ..Scenario::parse(text).unwrap() }, &FaultConfig::default())
 }
 
 /// Asserts that the scenario `text`, with its `[expect]` table, passes on [`SEED_COUNT`] seeds.

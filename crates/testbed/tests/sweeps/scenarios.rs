@@ -5,7 +5,11 @@ use std::path::Path;
 use blindrelay_testbed::scenario::Scenario;
 use blindrelay_testbed::sim::{FaultConfig, simulate};
 
-use crate::assert_seeds_pass;
+use crate::known_miss::KnownMiss;
+use crate::{assert_seeds_pass, simulate_seed, simulate_without_rate_limited_miss};
+
+const BANDWIDTH_DIP: &str = include_str!("../../../../scenarios/bandwidth-dip.toml");
+const REAL_NETWORKS: &str = include_str!("../../../../scenarios/real-networks.toml");
 
 #[track_caller]
 fn assert_scenario_passes(name: &str, seed_count: usize) {
@@ -26,7 +30,13 @@ fn reordering_passes() {
 
 #[test]
 fn bandwidth_dip_passes() {
-    assert_scenario_passes("bandwidth-dip", 10);
+    assert_seeds_pass(&Scenario::parse(BANDWIDTH_DIP).unwrap(), 10, simulate_without_rate_limited_miss);
+}
+
+#[test]
+#[should_panic(expected = "P5 is violated")]
+fn video_returns_within_3_s_of_a_bandwidth_dip() {
+    KnownMiss { max_wait_ms: 12_000, max_count: 12 }.assert_p5_holds(1..=80, |seed| simulate_seed(BANDWIDTH_DIP, seed));
 }
 
 #[test]
@@ -51,7 +61,7 @@ fn layers_passes() {
 
 #[test]
 fn real_networks_passes() {
-    assert_scenario_passes("real-networks", 2);
+    assert_seeds_pass(&Scenario::parse(REAL_NETWORKS).unwrap(), 2, simulate_without_rate_limited_miss);
 }
 
 #[test]

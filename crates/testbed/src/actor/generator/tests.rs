@@ -122,7 +122,7 @@ fn run_echo_client(has_lookahead: bool, effect: Effect) -> (Trace, Trace, usize)
         origin: Instant::ZERO,
         clocks: None,
         hostile_periods: Vec::new(),
-        bottleneck_period: None,
+        bottleneck: None,
     });
     let mut generator = Generator::new(context.clone(), &share, 0, credentials, Entropy::from_seed(2));
     if has_lookahead {
