@@ -1,6 +1,7 @@
 //! A publisher's questions: it pulls them from the distributors' queues at a fixed rate, and only while it has room.
 //!
 //! A question gets its receipt when the application takes it. Until then it stays in its queue, and so outlasts the publisher.
+//! Only the queue checks the asker's ticket, so an unread question is offered for a short time, and then pulled again.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -16,7 +17,9 @@ const PULL_INTERVAL: Duration = Duration::from_millis(500);
 const PULL_COUNT: usize = 5;
 /// While questions are closed, the queues are asked for their lengths at this interval.
 const COUNT_INTERVAL: Duration = Duration::from_secs(2);
-/// A queue with an unread question is not pulled, so only very many queues, or a hostile one, reach this limit.
+/// How long an unread question is offered after its latest batch. A removal takes effect within P3's 3 s.
+const OFFER_DURATION: Duration = Duration::from_secs(2);
+/// A queue with an offered question is not pulled, so only very many queues, or a hostile one, reach this limit.
 const MAX_UNREAD_COUNT: usize = 100;
 /// A queue that has not answered for this long counts as empty.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -30,6 +33,8 @@ struct UnreadQuestion {
     queue: QueueId,
     id: QuestionId,
     question: Question,
+    /// `None` once the offer has ended. The entry stays, because the application may be storing the question.
+    offer_end: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -49,13 +54,26 @@ pub struct Inbox {
 }
 
 impl Inbox {
-    pub fn list_questions(&self) -> impl Iterator<Item = &Question> {
-        self.unread.iter().map(|unread| &unread.question)
+    fn list_offers(&self) -> impl Iterator<Item = &UnreadQuestion> {
+        self.unread.iter().filter(|unread| unread.offer_end.is_some())
     }
 
-    /// Removes the unread question at `index`, and queues its receipt.
-    pub fn take_question(&mut self, index: usize) -> Option<Question> {
-        let UnreadQuestion { queue, id, question } = self.unread.remove(index)?;
+    /// Iterates over the offered questions, oldest first.
+    pub fn list_questions(&self) -> impl Iterator<Item = &Question> {
+        self.list_offers().map(|unread| &unread.question)
+    }
+
+    /// Ends the offers that are due at `now`, or all without it.
+    pub fn end_offers(&mut self, now: Option<Instant>) {
+        for unread in &mut self.unread {
+            unread.offer_end.take_if(|end| now.is_none_or(|now| *end <= now));
+        }
+    }
+
+    /// Removes the unread question of `asker` with `text`, also after its offer, and queues its receipt.
+    pub fn take_question(&mut self, asker: SubscriberId, text: &str) -> Option<Question> {
+        let index = self.unread.iter().position(|it| it.question.asker == asker && it.question.text == text)?;
+        let UnreadQuestion { queue, id, question, .. } = self.unread.remove(index)?;
         self.unsent_receipts.entry(queue).or_default().push((id, QuestionState::Received));
         Some(question)
     }
@@ -64,8 +82,8 @@ impl Inbox {
         self.unsent_receipts.pop_first()
     }
 
-    pub fn get_unread_count(&self) -> usize {
-        self.unread.len()
+    pub fn count_offers(&self) -> usize {
+        self.list_offers().count()
     }
 
     /// Muting also discards the asker's unread questions.
@@ -100,9 +118,9 @@ impl Inbox {
         self.queues.retain(|_, (arrival, _)| now < *arrival + ANSWER_TIMEOUT);
         let mut counts = BTreeMap::new();
         let max_count = if is_open { PULL_COUNT } else { 0 };
-        for _ in 0..max_count.min(MAX_UNREAD_COUNT.saturating_sub(self.unread.len())) {
+        for _ in 0..max_count.min(MAX_UNREAD_COUNT - self.count_offers()) {
             let has_more = |id: &QueueId| self.queues[id].1 > counts.get(id).copied().map_or(0, u32::from);
-            let is_read = |id: &QueueId| self.unread.iter().all(|unread| unread.queue != *id);
+            let is_read = |id: &QueueId| self.list_offers().all(|unread| unread.queue != *id);
             let candidates = self.queues.keys().copied().filter(has_more).filter(is_read);
             let Some(id) = candidates.min_by_key(|id| (*id <= self.last_queue, *id)) else { break };
             *counts.entry(id).or_insert(0_u8) += 1;
@@ -119,8 +137,10 @@ impl Inbox {
         batch: QuestionBatch,
         mut open: impl FnMut(&SealedQuestion) -> Option<String>,
     ) {
-        self.queues.insert(queue, (now, batch.remaining_count));
-        let room = MAX_UNREAD_COUNT.saturating_sub(self.unread.len()).min(PULL_COUNT);
+        let is_repeat = |sealed: &&SealedQuestion| self.unread.iter().any(|unread| unread.id == sealed.id);
+        let repeat_count = batch.questions.iter().filter(is_repeat).count() as u32;
+        self.queues.insert(queue, (now, batch.remaining_count.saturating_add(repeat_count)));
+        let room = (MAX_UNREAD_COUNT - self.count_offers()).min(PULL_COUNT);
         for sealed in batch.questions.iter().take(room) {
             if let Some(state) = self.receive_question(now, queue, sealed.id, || open(sealed)) {
                 self.unsent_receipts.entry(queue).or_default().push((sealed.id, state));
@@ -136,8 +156,13 @@ impl Inbox {
         id: QuestionId,
         open: impl FnOnce() -> Option<String>,
     ) -> Option<QuestionState> {
+        let offer_end = Some(now + OFFER_DURATION);
+        if let Some(unread) = self.unread.iter_mut().find(|unread| unread.id == id) {
+            (unread.queue, unread.offer_end) = (queue, offer_end);
+            return None;
+        }
         if self.receipt_times.contains_key(&id) {
-            return self.unread.iter().all(|unread| unread.id != id).then_some(QuestionState::Received);
+            return Some(QuestionState::Received);
         }
         if self.muted.contains(&id.asker) {
             return Some(QuestionState::Muted);
@@ -156,9 +181,15 @@ impl Inbox {
         {
             self.receipt_times.remove(&oldest);
         }
+        if self.unread.len() == MAX_UNREAD_COUNT
+            && let Some(index) = self.unread.iter().position(|unread| unread.offer_end.is_none())
+            && let Some(evicted) = self.unread.remove(index)
+        {
+            self.receipt_times.remove(&evicted.id);
+        }
         self.receipt_order.push_back(id);
         self.receipt_times.insert(id, now);
-        self.unread.push_back(UnreadQuestion { queue, id, question: Question { asker: id.asker, text } });
+        self.unread.push_back(UnreadQuestion { queue, id, question: Question { asker: id.asker, text }, offer_end });
         None
     }
 }

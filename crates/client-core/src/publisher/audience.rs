@@ -27,7 +27,11 @@ impl PublisherNode {
 
     /// Sets what all viewers are told. They get it from the state `Live` on, also before the first frame.
     pub fn set_info(&mut self, info: BroadcastInfo) -> Result<(), TextError> {
-        self.audience.text.set_info(info)
+        self.audience.text.set_info(info)?;
+        if !self.info().accepts_questions {
+            self.audience.inbox.end_offers(None);
+        }
+        Ok(())
     }
 
     /// Sends `caption` with the next frame, and repeats it for joiners until it ends. Pass it at most 10 s before its start.
@@ -37,8 +41,10 @@ impl PublisherNode {
     }
 
     /// Returns the oldest unread question, whose asker is then told that it is received. Until then it stays queued.
+    /// One that is not taken within 2 s arrives again, if its asker is still a subscriber and questions are open.
     pub fn take_question(&mut self) -> Option<Question> {
-        self.audience.inbox.take_question(0)
+        let Question { asker, text } = self.list_questions().next()?.clone();
+        self.audience.inbox.take_question(asker, &text)
     }
 
     /// Iterates over the unread questions, oldest first, for an application that stores them before it confirms them.
@@ -48,8 +54,7 @@ impl PublisherNode {
 
     /// Takes the unread question of `asker` with `text`, if there is one.
     pub fn confirm_question(&mut self, asker: SubscriberId, text: &str) {
-        let index = self.list_questions().position(|question| question.asker == asker && question.text == text);
-        index.and_then(|index| self.audience.inbox.take_question(index));
+        self.audience.inbox.take_question(asker, text);
     }
 
     /// Refuses or accepts the questions of `asker`, for the lifetime of this publisher.
@@ -68,16 +73,19 @@ impl PublisherNode {
     }
 
     /// Takes the `batch` of `distributor`, or of the embedded one.
-    pub(super) fn handle_questions(&mut self, now: Now, distributor: Option<DistributorId>, batch: QuestionBatch) {
+    pub(super) fn handle_questions(&mut self, now: Now, distributor: Option<DistributorId>, mut batch: QuestionBatch) {
         if self.state != PublisherState::Live {
             return;
         }
+        if !self.info().accepts_questions {
+            batch.remaining_count = batch.remaining_count.saturating_add(batch.questions.drain(..).len() as u32);
+        }
         let (channel, inbox) = (self.connection.stream(), &mut self.audience.inbox);
-        let unread_count = inbox.get_unread_count();
+        let offer_count = inbox.count_offers();
         inbox.handle_batch(now.instant, distributor, batch, |sealed| {
             sealed.open(&channel, &self.signer.identity, &mut self.entropy)
         });
-        self.events.extend((unread_count..inbox.get_unread_count()).map(|_| PublisherEvent::QuestionArrived));
+        self.events.extend((offer_count..inbox.count_offers()).map(|_| PublisherEvent::QuestionArrived));
     }
 
     /// Returns the key to which viewers seal their questions.
@@ -101,6 +109,7 @@ impl PublisherNode {
 
     /// Needs no timer, because the heartbeat's is shorter than every interval here.
     pub(super) fn advance_audience(&mut self, now: Now) {
+        self.audience.inbox.end_offers(Some(now.instant));
         while let Some((id, is_sent)) = self.audience.text.receipts.poll_outcome(now.instant) {
             self.events.push_back(if is_sent {
                 PublisherEvent::CaptionSent { id }

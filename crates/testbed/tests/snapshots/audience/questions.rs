@@ -115,6 +115,47 @@ fn removed_subscriber_cannot_ask_and_loses_its_queued_question() {
 }
 
 #[test]
+fn unread_question_is_not_shown_after_its_removal_or_while_questions_are_closed() {
+    for distributor_count in DISTRIBUTOR_COUNTS {
+        let mut network = Network::start_with_questions(distributor_count, 2);
+        network.questions = None;
+        (0..2).for_each(|index| network.ask_question(index, &index.to_string()).unwrap());
+        network.run_for(2);
+        assert_eq!(network.publisher.list_questions().count(), 2);
+        network.remove_subscriber(0);
+        network.run_for(3);
+        assert!(network.publisher.list_questions().all(|question| question.text == "1"), "a removed asker is shown");
+        network.run_for(20);
+        network.edit_info(|info| info.accepts_questions = false);
+        assert_eq!(network.publisher.take_question(), None);
+        network.questions = Some(Vec::new());
+        network.run_for(5);
+        assert!(network.take_questions().is_empty());
+        network.edit_info(|info| info.accepts_questions = true);
+        network.run_for(5);
+        assert_eq!(network.take_questions(), ["1"]);
+        assert_eq!(network.viewers[1].list_question_states(), [Sending, Queued, Received]);
+    }
+}
+
+#[test]
+fn late_confirmation_of_a_question_is_not_followed_by_a_repeat() {
+    let mut network = Network::start_with_questions(2, 1);
+    network.questions = None;
+    network.ask_question(0, "Why?").unwrap();
+    network.run_for(2);
+    let question = network.publisher.list_questions().next().unwrap().clone();
+    network.edit_info(|info| info.accepts_questions = false);
+    network.run_for(5);
+    network.publisher.confirm_question(question.asker, &question.text);
+    network.questions = Some(Vec::new());
+    network.edit_info(|info| info.accepts_questions = true);
+    network.run_for(5);
+    assert!(network.take_questions().is_empty());
+    assert_eq!(network.viewers[0].list_question_states(), [Sending, Queued, Received]);
+}
+
+#[test]
 fn external_queue_outlasts_the_asker_and_the_publisher() {
     let mut network = Network::start_with_questions(2, 1);
     queue_questions(&mut network);
