@@ -1,13 +1,16 @@
 // Calls between Firefox and Chromium.
 
 import assert from "node:assert/strict";
-import { truncate, writeFile } from "node:fs/promises";
+import { X509Certificate } from "node:crypto";
+import { readFile, truncate, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
 
 import { CallPage, REPORTER, SOURCE, launchChromium, startCallCluster } from "./call-page.js";
-import { waitUntil } from "./cluster.js";
+import { Cluster, waitUntil } from "./cluster.js";
 import { launchFirefox } from "./firefox.js";
+
+/** @import { Relay } from "./cluster.js" */
 
 test("Firefox and Chromium talk in either role", async (context) => {
   const cluster = await startCallCluster(context, 1);
@@ -75,4 +78,76 @@ test("Firefox sends no part of a file that grows while an earlier one is hashed"
     (text) => text.includes("the file has changed") || text.includes("Delivered"),
   );
   assert.doesNotMatch(await source.page.innerText("#messages"), /Delivered/);
+});
+
+test("Firefox fails a file that is rewritten at the same length while it is sent", async (context) => {
+  const cluster = await startCallCluster(context, 1);
+  const [firefox, chromium] = await Promise.all([launchFirefox(SOURCE.toneHz), launchChromium(REPORTER)]);
+  context.after(() => Promise.all([firefox.close(), chromium.close()]));
+  const desk = await CallPage.openDesk(chromium, cluster);
+  const source = await CallPage.open(firefox, await desk.createLink("Ada"));
+  await source.connectCall(desk, "Ada");
+  const [path, length] = [join(cluster.directory, "recording"), 64 << 20];
+  await writeFile(path, Buffer.alloc(length, "a"));
+  await source.page.setInputFiles("#attachment", path);
+  await desk.pressButton("Receive");
+  await desk.page.waitForFunction(() => document.querySelector("progress")?.value);
+  await writeFile(path, Buffer.alloc(length, "b"), { flag: "r+" });
+  await source.waitForText("#messages", "the file has changed");
+  await desk.waitForText("#messages", "could not read");
+});
+
+test("expected failure: Firefox's H.264 encoder returns its first picture within 30", async (context) => {
+  const [cluster, firefox] = await Promise.all([startCallCluster(context, 1), launchFirefox(SOURCE.toneHz)]);
+  context.after(() => firefox.close());
+  const { page } = await CallPage.open(firefox, cluster.callUrl);
+  const outputCounts = await page.evaluate(async (path) => {
+    const { CALL_PROFILE, PictureEncoder } = await import(location.origin + path);
+    let outputCount = 0;
+    const encoder = new PictureEncoder("camera", CALL_PROFILE, () => outputCount++, console.error);
+    const canvas = new OffscreenCanvas(320, 180);
+    canvas.getContext("2d");
+    const frame = new VideoFrame(canvas, { timestamp: 0 });
+    const counts = [];
+    while (outputCount === 0 && counts.length < 300) {
+      encoder.encodePicture(frame, 33_333 * counts.length);
+      await new Promise((resolve) => setTimeout(resolve, 33));
+      counts.push(outputCount);
+    }
+    return counts;
+  }, "/media/video-encoder.js");
+  assert.notEqual(outputCounts.at(-1), 0);
+  assert.ok(outputCounts.length > 30, "the bug no longer shows");
+});
+
+test("both browsers learn from a restarted relay that their session has ended", async (context) => {
+  const cluster = Object.assign(new Cluster(), { hasGateways: false });
+  const browsers = await Promise.all([launchFirefox(SOURCE.toneHz), launchChromium(REPORTER)]);
+  context.after(() => Promise.all([...browsers.map((browser) => browser.close()), cluster.stop()]));
+  await cluster.start(1);
+  const relay = /** @type {Relay} */ (cluster.relays[0]);
+  const { fingerprint256 } = new X509Certificate(await readFile(join(cluster.directory, "fullchain.pem")));
+  const target = {
+    url: `https://127.0.0.1:${relay.gatewayPort}/`,
+    hash: fingerprint256.split(":").map((digits) => parseInt(digits, 16)),
+  };
+  for (const browser of browsers) {
+    const { page } = await CallPage.open(browser, cluster.siteUrl);
+    await page.evaluate(async ({ url, hash }) => {
+      const serverCertificateHashes = [{ algorithm: "sha-256", value: new Uint8Array(hash) }];
+      const transport = new WebTransport(url, { serverCertificateHashes });
+      await transport.ready;
+      const writer = transport.datagrams.writable.getWriter();
+      setInterval(() => writer.write(new Uint8Array(100)).catch(() => {}), 100);
+      Object.assign(window, { ending: transport.closed.then(Date.now, Date.now) });
+    }, target);
+    await relay.process?.stopProcess();
+    const killTime = Date.now();
+    relay.process = undefined;
+    await cluster.startRelay(relay);
+    const delayMs = (await page.evaluate(() => Reflect.get(window, "ending"))) - killTime;
+    context.diagnostic(`delayMs is ${delayMs}`);
+    // Without a reset, the session lasts until its idle timeout of 15 s.
+    assert.ok(delayMs < 10_000, `the session ended after ${delayMs} ms`);
+  }
 });

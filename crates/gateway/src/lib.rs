@@ -66,7 +66,7 @@ impl Gateway {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         };
         let certificate = config.certificate.map(|certificate| certificate as CertificateResolver);
-        let group = ListenerGroup::bind(config.bind_address, thread_count, certificate, config.limits)?;
+        let group = ListenerGroup::bind(config.bind_address, thread_count, certificate, None, config.limits)?;
         let local_address = group.local_address();
         let shared = Arc::new(Shared::new(config.node_address, group.table));
         let mut threads = Vec::new();

@@ -132,6 +132,11 @@ impl Identity {
         Some(derive_secret(&*self.0.exchange.agree(peer).ok()?, label))
     }
 
+    /// Derives a secret for `label` that only this identity knows.
+    pub fn derive_own_secret(&self, label: &str) -> Zeroizing<[u8; 32]> {
+        derive_secret(&*derive_secret::<32>(&*self.0.seed, "blindrelay own secret"), label)
+    }
+
     /// Returns an identity that only this one can derive, and that differs for each `context` and `parts`.
     pub fn derive_child(&self, context: &str, parts: &[&[u8]]) -> Self {
         let mut seed = Zeroizing::new([0; 32]);

@@ -54,7 +54,6 @@ fn viewers_resume_after_a_pause_of_their_zone() {
 }
 
 #[test]
-#[should_panic(expected = "P5 is violated")]
 fn browsers_resume_at_a_relay_that_has_just_restarted() {
     assert_p5_holds(simulate_seeds(include_str!("known-issues/relays-die-in-turn.toml")));
 }

@@ -8,7 +8,7 @@ use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Entropy, Instant, Outbox};
 use rustls::quic::KeyChange;
 
-use super::handshake::{CRYPTO, Handshake, encode_request};
+use super::handshake::{CRYPTO, Handshake, ResetToken, encode_request};
 use super::protection::{MIN_PAYLOAD_LENGTH, NUMBER_LENGTH, Protection};
 use super::received_packets::{MAX_ACK_DELAY, ReceivedPackets, TIMER_GRANULARITY};
 use super::sent_packets::{PING, PacketContent, RttEstimator, SentPackets};
@@ -103,6 +103,7 @@ pub struct Client {
     /// The sequence numbers of the further IDs that the server has issued. The client uses none of them.
     issued_id_numbers: BTreeSet<u64>,
     retry_token: Vec<u8>,
+    reset_token: Option<ResetToken>,
     undecryptable_packets: Vec<Vec<u8>>,
     has_sent_request: bool,
     rtt: RttEstimator,
@@ -124,6 +125,7 @@ impl Client {
             connection_id: Vec::new(),
             issued_id_numbers: BTreeSet::new(),
             retry_token: Vec::new(),
+            reset_token: None,
             undecryptable_packets: Vec::new(),
             has_sent_request: false,
             rtt: RttEstimator::default(),
@@ -271,6 +273,10 @@ impl Client {
     ) -> Option<usize> {
         let packet_type = packets.first()? & 0xf0;
         if packet_type & 0x80 == 0 {
+            if self.reset_token.is_some_and(|token| packets.ends_with(&token)) {
+                self.state = ClientState::Closed;
+                return None;
+            }
             self.handle_packet(now, APPLICATION, packets, 1, handle_datagram);
             return None;
         }
@@ -381,6 +387,7 @@ impl Client {
                 self.spaces[HANDSHAKE].protection = Some(Protection::new(keys, None))
             }
             Ok(Some(KeyChange::OneRtt { keys, next })) => {
+                self.reset_token = handshake.find_reset_token();
                 self.handshake = None;
                 self.spaces[HANDSHAKE].sent.pending_frames.push_back(encode_data_frame(CRYPTO, 0, &reply));
                 let space = &mut self.spaces[APPLICATION];

@@ -13,7 +13,7 @@ use rustls::{ClientConfig, DigitallySignedStruct, Error, SignatureScheme};
 use wtransport_proto::WEBTRANSPORT_ALPN;
 use wtransport_proto::session::SessionRequest;
 
-use crate::frame::{encode_data_frame, write_varints};
+use crate::frame::{encode_data_frame, read_varint, read_vector, write_varints};
 
 /// The type of a frame with TLS messages.
 pub const CRYPTO: u8 = 0x06;
@@ -34,6 +34,11 @@ const TRANSPORT_PARAMETERS: [(u64, u64); 9] = [
 ];
 /// The transport parameter `initial_source_connection_id`, which is empty.
 const EMPTY_CONNECTION_ID_PARAMETER: [u8; 2] = [0x0f, 0];
+
+const RESET_TOKEN_PARAMETER_ID: u64 = 2;
+
+/// The end of a stateless reset.
+pub type ResetToken = [u8; 16];
 
 pub static TLS_CONFIG: LazyLock<Arc<ClientConfig>> = LazyLock::new(|| {
     let provider = CryptoProvider {
@@ -139,6 +144,17 @@ impl Handshake {
             (self.fragments, self.read_offset, self.space) = (BTreeMap::new(), 0, Space::Handshake);
         }
         Ok(key_change)
+    }
+
+    /// Returns the stateless reset token in the server's transport parameters.
+    pub fn find_reset_token(&self) -> Option<ResetToken> {
+        let mut parameters = self.tls.quic_transport_parameters()?;
+        loop {
+            let (id, value) = (read_varint(&mut parameters)?, read_vector(&mut parameters)?);
+            if id == RESET_TOKEN_PARAMETER_ID {
+                return value.try_into().ok();
+            }
+        }
     }
 }
 

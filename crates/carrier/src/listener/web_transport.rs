@@ -15,7 +15,6 @@ use super::drop_reporter::DropReporter;
 use super::interface::{FIRST_TOKEN, Listener};
 use crate::admission::SessionTable;
 use crate::session::{Event, SessionId};
-use crate::tls::CertificateResolver;
 use crate::web_transport::{Server, ServerConfig};
 
 /// The most batches of the clients' packets that a turn reads, so that a flood of them cannot stop the sending.
@@ -40,13 +39,12 @@ impl WebTransportListener {
     pub(super) fn bind_group(
         address: SocketAddr,
         listener_count: u8,
-        certificate: CertificateResolver,
+        config: &ServerConfig,
         table: &Arc<SessionTable>,
     ) -> io::Result<Vec<Self>> {
-        let config = ServerConfig::new(certificate);
         let create_listener = |(socket, index)| Self {
             socket,
-            server: Server::new(&config, index, table.clone(), &mut Entropy::from_system()),
+            server: Server::new(config, index, table.clone(), &mut Entropy::from_system()),
             buffer: ReceiveBuffer::default(),
             outbox: Outbox::default(),
             is_readable: false,

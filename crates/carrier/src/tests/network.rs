@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use blindrelay_net::ShortPacketFilter;
 use blindrelay_proto::time::find_earliest;
-use blindrelay_proto::{Entropy, Instant, Outbox, Transmit};
+use blindrelay_proto::{Entropy, Identity, Instant, Outbox, Transmit};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 
 use crate::emulator::{Client, ClientState};
@@ -70,6 +70,10 @@ pub fn create_certificate() -> crate::CertificateResolver {
     Arc::new(SingleCertAndKey::from(key))
 }
 
+pub fn create_config(identity_seed: u64) -> ServerConfig {
+    ServerConfig::new(create_certificate(), Identity::generate(&mut Entropy::from_seed(identity_seed)))
+}
+
 pub struct Network<C = Client> {
     pub now: Instant,
     pub server: Server,
@@ -98,7 +102,7 @@ pub struct Network<C = Client> {
 
 impl<C: TestClient> Network<C> {
     pub fn new(seed: u64, loss_percent: u64) -> Self {
-        let config = ServerConfig::new(create_certificate());
+        let config = create_config(0);
         let (mut entropy, table) = (Entropy::from_seed(seed), Arc::new(SessionTable::new(Limits::DEFAULT)));
         let now = Instant::ZERO + Duration::from_secs(1000);
         Self {

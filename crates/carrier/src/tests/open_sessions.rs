@@ -3,14 +3,16 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use blindrelay_proto::Outbox;
 use quinn_proto::{ConnectionError, Dir, Side, StreamId};
 
-use super::network::{BATCH_SIZE, Network, ONE_WAY_DELAY, TestClient};
+use super::network::{BATCH_SIZE, Network, ONE_WAY_DELAY, TestClient, create_config};
 use super::quinn_client::{MAX_PACKET_LENGTH, QuinnClient};
 use crate::Carrier;
 use crate::emulator::{Client, ClientState};
 use crate::frame::{HANDSHAKE_DONE, MIN_MTU, PATH_CHALLENGE, PATH_RESPONSE};
 use crate::session::IDLE_TIMEOUT;
+use crate::web_transport::Server;
 
 const ROUND_TRIP: Duration = ONE_WAY_DELAY.saturating_mul(2);
 
@@ -362,6 +364,40 @@ fn client_that_misses_the_close_gets_it_again_and_later_a_stateless_reset() {
         network.run_for(2 * ROUND_TRIP);
         assert_eq!(network.client.error.unwrap() == ConnectionError::Reset, is_reset_expected);
     }
+}
+
+fn check_reset_after_restart<C: TestClient>() {
+    for (identity_seed, worker_index, expected_state) in
+        [(0, 0, ClientState::Closed), (1, 0, ClientState::Open), (0, 1, ClientState::Open)]
+    {
+        let mut network = Network::<C>::establish(0);
+        let config = create_config(identity_seed);
+        network.server = Server::new(&config, worker_index, network.table.clone(), &mut network.entropy);
+        network.client.send_datagram(network.now, &[7; 100], &mut network.outbox);
+        network.run_for(2 * ROUND_TRIP);
+        assert_eq!(network.client.get_state(), expected_state, "identity {identity_seed}, worker {worker_index}");
+    }
+}
+
+#[test]
+fn only_the_restarted_worker_resets_its_previous_sessions() {
+    check_reset_after_restart::<Client>();
+    check_reset_after_restart::<QuinnClient>();
+}
+
+#[test]
+fn stateless_resets_answer_a_burst_and_not_a_flood() {
+    let mut network = Network::<Client>::establish(0);
+    network.client.send_datagram(network.now, &[7; 100], &mut network.outbox);
+    let packet = network.take_client_packet();
+    let mut server = Server::new(&create_config(0), 0, network.table.clone(), &mut network.entropy);
+    let mut outbox = Outbox::default();
+    for _ in 0..20_000 {
+        server.handle_packet(network.now, create_address(1), &mut packet.clone(), &mut outbox, &mut |_, _| {});
+    }
+    let lengths = Vec::from_iter(outbox.iter().flat_map(|transmit| transmit.datagrams().map(<[u8]>::len)));
+    assert!((2000..=5000).contains(&lengths.len()), "{} resets", lengths.len());
+    assert!(lengths.iter().all(|length| *length < packet.len()));
 }
 
 #[test]

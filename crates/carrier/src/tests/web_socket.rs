@@ -31,7 +31,8 @@ struct Fixture {
 impl Fixture {
     fn start(has_tls: bool) -> Self {
         let address = (Ipv4Addr::LOCALHOST, 0).into();
-        let mut group = ListenerGroup::bind(address, 1, has_tls.then(create_certificate), Limits::DEFAULT).unwrap();
+        let mut group =
+            ListenerGroup::bind(address, 1, has_tls.then(create_certificate), None, Limits::DEFAULT).unwrap();
         let (mut listener, poll) = (group.web_socket.remove(0), Poll::new().unwrap());
         listener.register(poll.registry()).unwrap();
         Self { listener, table: group.table, poll, opened_count: 0, closed_count: 0, datagram_count: 0 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use blindrelay_net::ShortPacketFilter;
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{Entropy, Instant, Outbox, Transmit, prefetch_value};
+use blindrelay_transport::RateLimit;
 use quinn_proto::{ConnectionHandle, DatagramEvent, Endpoint, EndpointEvent, Incoming};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -20,6 +21,9 @@ use super::handshake::{Handshake, Phase};
 use super::shedding::{MIN_SESSION_COUNT, TagClock};
 use crate::admission::SessionTable;
 use crate::session::{Event, SessionId};
+
+/// Stateless resets per second. Each is shorter than the packet that it answers.
+const RESET_RATE: f64 = 2000.0;
 
 /// A connection ID that the server has issued.
 type LocalId = [u8; CONNECTION_ID_LENGTH];
@@ -53,6 +57,7 @@ pub struct Server {
     routes: FxHashMap<LocalId, SessionId>,
     timers: BTreeSet<(Instant, SessionId)>,
     acceptor: Acceptor,
+    reset_limit: RateLimit,
     tag_clock: TagClock,
     tag_slot: Arc<TagSlot>,
     resources: Resources,
@@ -71,6 +76,7 @@ impl Server {
             routes: FxHashMap::default(),
             timers: BTreeSet::new(),
             acceptor: Acceptor::new(table.clone()),
+            reset_limit: RateLimit::default(),
             tag_clock: TagClock::new(entropy),
             tag_slot,
             resources: Resources::new(entropy.fork()),
@@ -258,6 +264,10 @@ impl Server {
                 // Like the handshake's other packets, it is sent twice. Both copies are far shorter than the request.
                 outbox.push(reply.destination, &buffer[..reply.size]);
                 reply
+            }
+            DatagramEvent::Response(_) if packet[0] < 0x80 && !self.reset_limit.consume_token(now, RESET_RATE) => {
+                self.table.count_event("quic_reset_rate_exceeded");
+                return None;
             }
             DatagramEvent::Response(transmit) => transmit,
         };

@@ -82,7 +82,7 @@ pub async fn run_dev_cluster(context: &Context, options: DevOptions) -> Result<(
         let config =
             ServerConfig { identity, trust, bind_address, worker_count: 1, max_viewer_count, max_egress_rate: None };
         // On loopback a browser needs no certificate.
-        let listeners = ListenerGroup::bind(bind_address, 1, None, Limits::DEFAULT)?;
+        let listeners = ListenerGroup::bind(bind_address, 1, None, None, Limits::DEFAULT)?;
         let alternatives = vec![create_endpoint(listeners.local_address())];
         let relay = Server::start_with(config, Some(listeners), |relay, _| relay)?;
         let contact = Contact { address: relay.local_address(), key: keys.exchange };

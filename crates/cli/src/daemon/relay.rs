@@ -74,13 +74,14 @@ impl RelayOptions {
         self.browsers.max_sessions.map_or(default_count, |count| count as usize)
     }
 
-    fn bind_listeners(&self, monitor: &CertificateMonitor) -> Result<ListenerGroup> {
+    fn bind_listeners(&self, monitor: &CertificateMonitor, setup: &NodeSetup) -> Result<ListenerGroup> {
         let address = self.browsers.https_listen.unwrap_or_else(get_default_address);
         let limits = Limits {
             max_session_count: self.get_max_session_count(),
             max_address_session_count: self.browsers.max_sessions_per_address as usize,
         };
-        ListenerGroup::bind(address, self.threads, Some(monitor.certificate.clone()), fit_limits(limits, 1)?)
+        let identity = Some(setup.identity.clone());
+        ListenerGroup::bind(address, self.threads, Some(monitor.certificate.clone()), identity, fit_limits(limits, 1)?)
             .with_context(|| format!("cannot listen for browsers on {address}"))
     }
 }
@@ -177,7 +178,7 @@ fn start_service(
 ) -> Result<RelayService> {
     let default_viewer_count = DEFAULT_VIEWERS_PER_THREAD * usize::from(options.threads);
     let max_viewer_count = options.max_viewers.map_or(default_viewer_count, |count| count as usize);
-    let listeners = certificate.as_ref().map(|monitor| options.bind_listeners(monitor)).transpose()?;
+    let listeners = certificate.as_ref().map(|monitor| options.bind_listeners(monitor, setup)).transpose()?;
     let sessions = listeners.as_ref().map(|listeners| listeners.table.clone());
     let config = ServerConfig {
         identity: setup.identity.clone(),

@@ -170,7 +170,8 @@ impl Worker {
         let address = self.context.deployment.topology.get_gateway_address(self.get_bind_address(member));
         let certificate = create_certificate(&rcgen::PKCS_ECDSA_P256_SHA256);
         let thread_count = self.context.plan.scenario.cluster.relay_thread_count;
-        ListenerGroup::bind(address, thread_count, Some(certificate), SESSION_LIMITS)
+        let identity = self.context.deployment.derive_identity(member);
+        ListenerGroup::bind(address, thread_count, Some(certificate), Some(identity), SESSION_LIMITS)
             .with_context(|| format!("cannot listen on {address}"))
     }
 

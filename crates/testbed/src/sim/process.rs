@@ -94,7 +94,10 @@ impl Relay {
         let mut workers: Vec<ServerActor<RelayNode>> = (0..worker_count).map(create_worker).collect();
         let availability = WorkerAvailability::new(worker_count);
         workers.iter_mut().for_each(|worker| worker.as_mut().set_worker_availability(availability.clone()));
-        let tunnels = scenario.network.has_browsers().then(|| Tunnels::new(worker_count, entropy));
+        let tunnels = scenario
+            .network
+            .has_browsers()
+            .then(|| Tunnels::new(worker_count, deployment.derive_identity(member), entropy));
         Self { workers, threads, tunnels, index, instance, drain_deadline: None }
     }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use blindrelay_carrier::web_transport::{Server, ServerConfig};
 use blindrelay_carrier::{Carrier, Event, SessionTable, TunnelSwitch, WorkerWaker};
 use blindrelay_proto::time::find_earliest;
-use blindrelay_proto::{Counters, Entropy, Instant, Outbox};
+use blindrelay_proto::{Counters, Entropy, Identity, Instant, Outbox};
 
 use crate::plan::{SESSION_LIMITS, create_certificate};
 
@@ -31,9 +31,9 @@ pub(super) struct Tunnels {
 }
 
 impl Tunnels {
-    pub fn new(worker_count: u8, entropy: &mut Entropy) -> Self {
+    pub fn new(worker_count: u8, identity: Identity, entropy: &mut Entropy) -> Self {
         // Unlike those of ECDSA, these signatures have a constant length.
-        let config = ServerConfig::new(create_certificate(&rcgen::PKCS_ED25519));
+        let config = ServerConfig::new(create_certificate(&rcgen::PKCS_ED25519), identity);
         let table = Arc::new(SessionTable::new(SESSION_LIMITS));
         let switches = TunnelSwitch::create_group((0..worker_count).map(|_| Box::new(|| {}) as WorkerWaker), &table);
         let servers = (0..worker_count).map(|index| Server::new(&config, index, table.clone(), entropy));
