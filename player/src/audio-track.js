@@ -9,6 +9,29 @@ const MAX_QUEUED_COUNT = 4000;
 /** Bounds the contexts of a stream whose sample rate changes with every packet. */
 const MAX_OUTPUT_COUNT = 4;
 
+/** Web Audio mixes only these numbers of channels down. Of any other it plays the first two, and so drops the speech. */
+const MIXED_CHANNEL_COUNTS = [1, 2, 4, 6];
+const EXTRA_CHANNEL_GAIN = 0.5;
+
+/**
+ * Returns the samples of `data` in channels that Web Audio plays whole.
+ * @param {AudioData} data
+ */
+function createBuffer(data) {
+  const { numberOfChannels: planeCount, numberOfFrames: length, sampleRate } = data;
+  const numberOfChannels = MIXED_CHANNEL_COUNTS.includes(planeCount) ? planeCount : 2;
+  const buffer = new AudioBuffer({ numberOfChannels, length, sampleRate });
+  for (let planeIndex = 0; planeIndex < planeCount; planeIndex++) {
+    const isExtra = planeIndex >= numberOfChannels;
+    const plane = isExtra ? new Float32Array(length) : buffer.getChannelData(planeIndex);
+    data.copyTo(plane, { planeIndex, format: "f32-planar" });
+    for (const samples of isExtra ? [buffer.getChannelData(0), buffer.getChannelData(1)] : []) {
+      plane.forEach((sample, index) => (samples[index] = Number(samples[index]) + EXTRA_CHANNEL_GAIN * sample));
+    }
+  }
+  return buffer;
+}
+
 export class AudioTrack {
   /** @type {AudioDecoder | undefined} */
   #decoder;
@@ -129,11 +152,7 @@ export class AudioTrack {
 
   /** @param {AudioData} data */
   #handleOutput(data) {
-    const { numberOfChannels, numberOfFrames: length, sampleRate } = data;
-    const buffer = new AudioBuffer({ numberOfChannels, length, sampleRate });
-    for (let planeIndex = 0; planeIndex < numberOfChannels; planeIndex++) {
-      data.copyTo(buffer.getChannelData(planeIndex), { planeIndex, format: "f32-planar" });
-    }
+    const [{ sampleRate }, buffer] = [data, createBuffer(data)];
     if (this.#outputs.at(-1)?.context.sampleRate !== sampleRate) {
       this.#outputs.push(new AudioOutput(sampleRate, this.#gain, this.#statistics));
       this.#outputs.splice(0, this.#outputs.length - MAX_OUTPUT_COUNT).forEach(({ context }) => context.close());

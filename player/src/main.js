@@ -38,7 +38,7 @@ export const statistics = {
 
 const canvas = getElement("picture", HTMLCanvasElement);
 const playback = new Playback(canvas, statistics);
-playback.video.onDecoderError = () => sendCommand({ type: "requireKeyframe" });
+playback.video.requireKeyframe = () => sendCommand({ type: "requireKeyframe" });
 const state = new PageState(playback);
 const { unsupportedFormats } = state;
 const controls = new Controls(playback.audio, (rendition) => {

@@ -11,6 +11,7 @@ export type VideoEvent = {
   decodeTimestamp: number;
   rendition: number;
   codec?: string;
+  isResumption?: boolean;
   data: Bytes;
 };
 

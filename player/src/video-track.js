@@ -8,7 +8,7 @@ const MAX_DECODED_COUNT = 5;
 const MAX_QUEUED_COUNT = 600;
 /** A decoder that is this far behind the position skips to a keyframe. */
 const MAX_LAG_MS = 1000;
-/** Only one that is this far behind skips to an H.264 keyframe that is no IDR picture, at which it may fail. */
+/** If no queued keyframe is an entry point, only one that is this far behind skips, to the next that the viewer prepares. */
 const MAX_RECOVERY_POINT_LAG_MS = 5000;
 /** A black H.264 IDR picture of 16 × 16 pixels, with its parameter sets. */
 const PRIMING_PICTURE = Uint8Array.from(
@@ -34,6 +34,14 @@ function isIdrPicture(data) {
   return false;
 }
 
+/**
+ * Returns whether decoding can continue at `picture` without the earlier ones. Any other H.264 keyframe may fail the decoder.
+ * @param {VideoEvent} picture
+ */
+function isEntryPoint({ codec, isResumption, data }) {
+  return codec !== undefined && (isResumption || !codec.startsWith("avc1") || isIdrPicture(data));
+}
+
 export class VideoTrack {
   /** @type {VideoDecoder | undefined} */
   #decoder;
@@ -53,8 +61,9 @@ export class VideoTrack {
   drawnTimestamp = -Infinity;
   /** A canvas that is part of a broadcast needs its pictures in a hidden page too. */
   drawsWhenHidden = false;
-  /** Lets the viewer prepare the next keyframe for a new decoder, which an open GOP needs. */
-  onDecoderError = () => {};
+  /** Makes the viewer prepare the next keyframe as an entry point, which an open GOP and intra refresh need. */
+  requireKeyframe = () => {};
+  #needsEntryPoint = false;
   /** @type {VideoEvent[]} */
   #queue = [];
   /** @type {VideoFrame[]} */
@@ -114,10 +123,13 @@ export class VideoTrack {
   addPicture(picture) {
     this.#statistics.receivedPictureCount += 1;
     if (this.isQueueFull) {
-      const keyframeIndex = this.#queue.findLastIndex(({ codec }) => codec !== undefined);
-      const lastGop = keyframeIndex > 0 ? this.#queue.slice(keyframeIndex) : [];
+      const entryIndex = this.#queue.findLastIndex(isEntryPoint);
+      const lastGop = entryIndex > 0 ? this.#queue.slice(entryIndex) : [];
       this.discardMedia();
       this.#queue = lastGop;
+      if (lastGop.length === 0 && !isEntryPoint(picture)) {
+        this.#awaitEntryPoint();
+      }
     }
     this.#queue.push(picture);
   }
@@ -160,20 +172,34 @@ export class VideoTrack {
   #feedDecoder() {
     const lagMs = this.#position - (this.#queue[0]?.timestamp ?? Infinity) / 1000;
     if (lagMs > MAX_LAG_MS) {
-      const keyframeIndex = this.#queue.findLastIndex(
-        ({ codec, timestamp, data }) =>
-          codec !== undefined &&
-          timestamp / 1000 <= this.#position &&
-          (lagMs > MAX_RECOVERY_POINT_LAG_MS || !codec.startsWith("avc1") || isIdrPicture(data)),
-      );
-      this.#queue.splice(0, Math.max(keyframeIndex, 0));
+      const dueKeyframes = this.#queue.filter(({ codec, timestamp }) => codec && timestamp / 1000 <= this.#position);
+      const entryPoint = dueKeyframes.findLast(isEntryPoint);
+      if (entryPoint) {
+        this.#queue.splice(0, this.#queue.indexOf(entryPoint));
+      } else if (lagMs > MAX_RECOVERY_POINT_LAG_MS && dueKeyframes.length > 0) {
+        this.#awaitEntryPoint();
+      }
     }
     while (this.#decoded.length + (this.#decoder?.decodeQueueSize ?? 0) < MAX_DECODED_COUNT) {
       const picture = this.#queue.shift();
       if (!picture) {
         return;
       }
-      this.#decodePicture(picture);
+      this.#needsEntryPoint &&= !isEntryPoint(picture);
+      if (!this.#needsEntryPoint) {
+        this.#decodePicture(picture);
+      } else if (picture.codec !== undefined) {
+        // The keyframe that answered the request may have been discarded.
+        this.requireKeyframe();
+      }
+    }
+  }
+
+  /** Skips the pictures before the next entry point, including those that the viewer has passed on already. */
+  #awaitEntryPoint() {
+    if (!this.#needsEntryPoint) {
+      this.#needsEntryPoint = true;
+      this.requireKeyframe();
     }
   }
 
@@ -253,11 +279,11 @@ export class VideoTrack {
     return decoder;
   }
 
-  /** Video resumes at the next keyframe, with a new decoder. */
+  /** Video resumes at the next entry point, with a new decoder. */
   #handleError() {
     this.#statistics.decoderErrorCount += 1;
     this.#failedStartCount += this.#hasDecoderOutput ? 0 : 1;
-    this.onDecoderError();
+    this.#awaitEntryPoint();
     this.#closeDecoder();
   }
 

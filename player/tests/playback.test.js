@@ -151,10 +151,40 @@ test("the picture continues when an encoder catches up by more than the queue ho
   }
 });
 
-test("expected failure: skipping a backlog keeps the decoder, which an open GOP needs", (context) => {
-  const close = context.mock.method(FakeVideoDecoder.prototype, "close");
-  const frames = Array.from({ length: 700 }, (_, index) => createPicture(index * 16, index * 16, index % 120 === 0));
-  const pictures = listDrawnPictures(frames.map((frame, index) => ({ arrivalMs: index && 100, frame })));
-  assert.ok(pictures.length < 600);
-  assert.equal(close.mock.callCount(), 1, "the bug no longer shows");
+test("a backlog of recovery points is skipped to the keyframe that the viewer has prepared", () => {
+  // The viewer gets the request while `delayCount` further pictures are on their way. The longer burst overflows twice.
+  for (const { burstCount, delayCount } of [
+    { burstCount: 400, delayCount: 0 },
+    { burstCount: 700, delayCount: 0 },
+    { burstCount: 900, delayCount: 250 },
+    { burstCount: 1500, delayCount: 10 },
+  ]) {
+    const simulation = new Simulation();
+    /** @type {[number[], number[]]} */
+    const [requestIndices, entryIndices] = [[-delayCount], []];
+    let [index, isRequired] = [0, false];
+    simulation.playback.video.requireKeyframe = () => void requestIndices.push(index);
+    for (; index < burstCount + 600; index++) {
+      simulation.advanceUntil(index < 60 || index >= 60 + burstCount ? index * 16 : (60 + burstCount) * 16);
+      const isKeyframe = index % 120 === 0;
+      while (Number(requestIndices[0]) + delayCount <= index) {
+        requestIndices.shift();
+        isRequired = true;
+      }
+      if (isKeyframe || !isRequired) {
+        const keyframe = isKeyframe && { codec: "avc1.64001f", isResumption: isRequired };
+        simulation.playback.addFrame({ ...createPicture(index * 16, index * 16, false), ...keyframe });
+        entryIndices.push(...(isRequired ? [index] : []));
+        isRequired = false;
+      }
+    }
+    const decodedIndices = FakeVideoDecoder.decodedTimestamps.map((timestamp) => timestamp / 16_000);
+    const startIndices = decodedIndices.filter((value, position) => value - 1 !== decodedIndices[position - 1]);
+    assert.deepEqual(
+      startIndices.filter((value) => !entryIndices.includes(value)),
+      [],
+      `a burst of ${burstCount} pictures`,
+    );
+    assert.ok(Number(simulation.pictures.at(-1)?.presentationMs) > (60 + burstCount) * 16);
+  }
 });

@@ -10,11 +10,16 @@ const TICK_INTERVAL_MS = 5;
 const pendingTasks = [];
 
 export class FakeVideoDecoder {
+  /** @type {number[]} */
+  static decodedTimestamps = [];
   decodeQueueSize = 0;
   /** @param {{ output(frame: object): void }} callbacks */
   constructor({ output }) {
-    /** @param {object} chunk */
-    this.decode = (chunk) => output({ ...chunk, clone: () => ({ ...chunk, close() {} }), close() {} });
+    /** @param {{ timestamp: number }} chunk */
+    this.decode = (chunk) => {
+      FakeVideoDecoder.decodedTimestamps.push(chunk.timestamp);
+      output({ ...chunk, clone: () => ({ ...chunk, close() {} }), close() {} });
+    };
   }
   configure() {}
   close() {}
@@ -124,7 +129,7 @@ export class Simulation {
   constructor() {
     performance.now = () => this.now;
     FakeAudioNode.startTimes.clear();
-    pendingTasks.length = 0;
+    pendingTasks.length = FakeVideoDecoder.decodedTimestamps.length = 0;
     /** @param {VideoFrame} frame */
     const drawImage = ({ timestamp }) => this.pictures.push({ drawMs: this.now, presentationMs: timestamp / 1000 });
     const canvas = /** @type {unknown} */ ({ getContext: () => ({ drawImage, clearRect() {} }) });

@@ -171,6 +171,41 @@ testPage("open GOPs resume after one failure of the decoder", async (cluster, pl
   await player.waitForProgress();
 });
 
+for (const [format, options] of [
+  ["intra refresh", "-intra-refresh 1"],
+  ["open GOPs", "-x264-params open-gop=1"],
+]) {
+  testPage(`the player skips a backlog of ${format} without a decoder error`, async (cluster, player) => {
+    const encoder = cluster.startEncoder(`-re -f lavfi -i testsrc2=s=160x90:r=120 ${AUDIO_INPUT}
+      -c:v libx264 -pix_fmt yuv420p -g 120 -b:v 100k ${options} -c:a libopus`);
+    await player.waitForProgress();
+    for (let index = 0; index < 2; index++) {
+      const expectedCount = (await player.getStatistics()).receivedPictureCount + 1000;
+      encoder.child.kill("SIGSTOP");
+      await player.page.waitForTimeout(8000);
+      encoder.child.kill("SIGCONT");
+      await waitUntil(
+        () => player.getStatistics(),
+        ({ receivedPictureCount }) => receivedPictureCount > expectedCount,
+      );
+      assert.equal((await player.waitForProgress()).decoderErrorCount, 0);
+    }
+  });
+}
+
+testPage("a joiner hears the center channel of every AAC layout", async (cluster, player) => {
+  for (const [index, layout] of ["5.1(side)", "5.0", "6.1", "7.1"].entries()) {
+    const toneHz = 500 + 200 * index;
+    const encoder = cluster.startEncoder(`${VIDEO_INPUT} -re -f lavfi -i sine=${toneHz} ${CODECS}
+      -c:a aac -af aformat=channel_layouts=${layout}`);
+    await player.waitForProgress();
+    await player.page.reload();
+    await player.page.mouse.click(1, 1);
+    await player.waitForTone(toneHz);
+    await encoder.stopProcess();
+  }
+});
+
 testPage("the pictures after a long pause within a GOP are decoded", async (cluster, player) => {
   cluster.startEncoder(`${VIDEO_INPUT} -vsync vfr -vf select='not(between(t,2,8))' ${CODECS} -g 9000`);
   await waitUntil(

@@ -2,7 +2,7 @@
 
 use crate::AudioCodec;
 
-const ADTS_HEADER_LENGTH: usize = 7;
+pub const ADTS_HEADER_LENGTH: usize = 7;
 /// The sample rates of AAC, by the sampling frequency index of an ADTS header.
 pub const ADTS_SAMPLE_RATES: [u64; 13] =
     [96_000, 88_200, 64_000, 48_000, 44_100, 32_000, 24_000, 22_050, 16_000, 12_000, 11_025, 8000, 7350];

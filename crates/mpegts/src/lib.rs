@@ -11,6 +11,7 @@ mod demultiplexer;
 mod detector;
 mod multiplexer;
 mod order_count;
+mod program_config;
 mod references;
 mod start_code;
 mod unit;
@@ -20,6 +21,7 @@ pub use audio::ADTS_SAMPLE_RATES;
 pub use demultiplexer::{Demultiplexer, DemultiplexerStats};
 pub use detector::{DatagramDetector, is_stream_start};
 pub use multiplexer::Multiplexer;
+pub use program_config::ProgramConfig;
 pub use unit::{AccessUnit, AudioCodec, CodecParameters, Picture, PictureFilter, Program, VideoCodec};
 
 /// The length of a transport stream packet.

@@ -62,6 +62,8 @@ pub enum Event {
         rendition: u8,
         /// The WebCodecs codec string. Exactly the keyframes have one.
         codec: Option<String>,
+        /// Whether it is the first keyframe since one was required, and so refers to no earlier picture.
+        is_resumption: bool,
         data: Bytes,
     },
     Info {

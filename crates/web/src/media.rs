@@ -2,7 +2,7 @@
 
 use blindrelay_e2ee::ReceivedFrame;
 use blindrelay_mpegts::{
-    ADTS_SAMPLE_RATES, AccessUnit, AudioCodec, CodecParameters, PictureFilter, Program, VideoCodec,
+    ADTS_SAMPLE_RATES, AccessUnit, AudioCodec, CodecParameters, PictureFilter, Program, ProgramConfig, VideoCodec,
 };
 use blindrelay_proto::Track;
 
@@ -15,13 +15,19 @@ const OPUS_SAMPLE_RATE: u32 = 48_000;
 
 pub struct MediaConverter {
     filter: PictureFilter,
+    is_keyframe_required: bool,
     program: Option<Program>,
     reported_program: Option<Program>,
 }
 
 impl Default for MediaConverter {
     fn default() -> Self {
-        Self { filter: PictureFilter::for_strict_decoder(), program: None, reported_program: None }
+        Self {
+            filter: PictureFilter::for_strict_decoder(),
+            is_keyframe_required: true,
+            program: None,
+            reported_program: None,
+        }
     }
 }
 
@@ -29,6 +35,7 @@ impl MediaConverter {
     /// Resumes the video at the next keyframe, which a new decoder then accepts.
     pub fn require_keyframe(&mut self) {
         self.filter.require_keyframe();
+        self.is_keyframe_required = true;
     }
 
     /// Returns the tracks that the last frame has stated, if they have changed.
@@ -58,7 +65,15 @@ impl MediaConverter {
         let decode_timestamp = unit.get_decode_time_us() as f64;
         let event = match parameters.program.video.filter(|_| is_video) {
             Some(codec) => unit.is_keyframe.then(|| read_video_codec(codec, &unit.payload)).transpose().map(|codec| {
-                Event::Video { timestamp, decode_timestamp, rendition: unit.rendition, codec, data: unit.payload }
+                let is_resumption = std::mem::take(&mut self.is_keyframe_required);
+                Event::Video {
+                    timestamp,
+                    decode_timestamp,
+                    rendition: unit.rendition,
+                    codec,
+                    is_resumption,
+                    data: unit.payload,
+                }
             }),
             None => read_audio_config(parameters.program, &unit.payload).map(|config| Event::Audio {
                 timestamp,
@@ -116,7 +131,7 @@ pub fn read_audio_config(program: Program, packet: &[u8]) -> Result<AudioConfig,
         }
         (Some(AudioCodec::Opus), _) => Err("Opus with more than two channels"),
         (Some(AudioCodec::Aac), _) => match read_adts_config(packet) {
-            Some(AudioConfig { number_of_channels: 0, .. }) => Err("AAC with a custom channel layout"),
+            Some(AudioConfig { number_of_channels: 0, .. }) => Err("AAC that does not state its channel layout"),
             config => config.ok_or("AAC with an invalid header"),
         },
         (Some(AudioCodec::Mpeg1 | AudioCodec::Mpeg2), _) => Err("MP2 or MP3"),
@@ -128,6 +143,7 @@ pub fn read_audio_config(program: Program, packet: &[u8]) -> Result<AudioConfig,
 fn read_adts_config(frame: &[u8]) -> Option<AudioConfig> {
     let &[_, _, third, fourth] = frame.first_chunk()?;
     let number_of_channels = match (third & 1) << 2 | fourth >> 6 {
+        0 => ProgramConfig::read(frame).map_or(0, |config| config.channel_count),
         7 => 8,
         count => count,
     };
@@ -157,10 +173,11 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "AAC with a custom channel layout")]
     fn aac_with_a_program_config_element_has_a_configuration() {
         let program = Program { audio: Some(AudioCodec::Aac), ..Program::default() };
-        read_audio_config(program, &[0xff, 0xf1, 0x4c, 0x00]).unwrap();
+        let frame = b"\xff\xf1\x50\x00\x3b\x5f\xfc\xa0\xa1\x08\x80\x04\x00\x18\x80\x00";
+        assert_eq!(read_audio_config(program, frame).map(|config| config.number_of_channels), Ok(6));
+        assert!(read_audio_config(program, &frame[..7]).is_err());
     }
 
     #[test]

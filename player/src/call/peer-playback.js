@@ -36,7 +36,7 @@ export class PeerPlayback {
    */
   constructor(canvas, requireKeyframe) {
     this.video = new VideoTrack(canvas, statistics);
-    this.video.onDecoderError = requireKeyframe;
+    this.video.requireKeyframe = requireKeyframe;
   }
 
   /** Whether the canvas has a recent picture. */

@@ -3,7 +3,7 @@
 use super::Output;
 use super::buffer::{StreamBuffer, UnitHeader};
 use crate::audio::{FrameError, FrameHeader, measure_free_format_frame, read_frame_header};
-use crate::{AccessUnit, AudioCodec, CodecParameters, Program, convert_to_microseconds};
+use crate::{AccessUnit, AudioCodec, CodecParameters, Program, ProgramConfig, convert_to_microseconds};
 
 pub struct AudioStream {
     program: Program,
@@ -16,6 +16,8 @@ pub struct AudioStream {
     duration_us: u64,
     /// The unpadded length of free-format frames, which is constant, once it has been measured.
     free_format_length: Option<usize>,
+    /// The newest custom channel layout of AAC.
+    program_config: Option<ProgramConfig>,
 }
 
 impl AudioStream {
@@ -28,6 +30,7 @@ impl AudioStream {
             previous_time_us: None,
             duration_us: 0,
             free_format_length: None,
+            program_config: None,
         }
     }
 
@@ -74,10 +77,23 @@ impl AudioStream {
         Ok(header)
     }
 
+    /// Returns `frame` with the channel layout of an earlier one if it lacks that, so that a joiner can decode it.
+    fn repeat_program_config(&mut self, frame: &[u8]) -> Option<Vec<u8>> {
+        if self.codec != AudioCodec::Aac {
+            return None;
+        }
+        if let Some(config) = ProgramConfig::read(frame) {
+            self.program_config = Some(config);
+            return None;
+        }
+        self.program_config.as_ref()?.insert_element(frame)
+    }
+
     fn emit_unit(&mut self, header: &FrameHeader, output: &mut Output) {
         self.is_searching = false;
         let timestamps = self.buffer.take_header(0).timestamps;
         let payload = bytes::Bytes::from(self.buffer.take_bytes(header.length)).split_off(header.payload_index);
+        let payload = self.repeat_program_config(&payload).map_or(payload, bytes::Bytes::from);
         let step_us = if header.is_substream { 0 } else { self.duration_us };
         let stated_time_us = timestamps.map(|timestamps| convert_to_microseconds(timestamps.presentation_ticks));
         self.previous_time_us = stated_time_us.or(self.previous_time_us.map(|time_us| time_us + step_us));

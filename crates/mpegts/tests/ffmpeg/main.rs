@@ -7,6 +7,7 @@ use std::process::{Command, Stdio};
 
 use blindrelay_mpegts::{
     AccessUnit, CodecParameters, Demultiplexer, DemultiplexerStats, Multiplexer, PACKET_LENGTH, PictureFilter,
+    ProgramConfig,
 };
 
 const SOURCES: &str = "-f lavfi -i testsrc2=size=320x180:rate=30 -f lavfi -i sine=sample_rate=48000";
@@ -96,6 +97,24 @@ fn every_codec_decodes_as_before() {
         // Opus's trimming of the first and the last packet is not carried.
         let [expected, decoded] = [&source, &copy].map(|stream| decode_stream(stream, "a"));
         assert_eq!(decoded[1..decoded.len() - 1], expected[1..expected.len() - 1], "{options}");
+    }
+}
+
+#[test]
+fn aac_with_a_custom_channel_layout_decodes_from_any_packet() {
+    if is_ffmpeg_missing() {
+        return;
+    }
+    for (layout, expected_count) in [("2.1", 3), ("quad", 4), ("5.1(side)", 6), ("6.1", 7), ("7.1(wide)", 8)] {
+        let source = encode_stream(1, &format!("-vn -c:a aac -aac_pns 0 -af aformat=channel_layouts={layout}"));
+        let units = Vec::from_iter(demultiplex([&source[..]]).0.into_iter().flatten());
+        for unit in &units {
+            assert_eq!(ProgramConfig::read(&unit.payload).map(|config| config.channel_count), Some(expected_count));
+        }
+        let expected = decode_stream(&source, "a");
+        assert_eq!(decode_stream(&multiplex(&units), "a"), expected, "{layout}");
+        // A packet overlaps the previous one.
+        assert_eq!(decode_stream(&multiplex(&units[10..]), "a")[1..], expected[11..], "{layout}");
     }
 }
 
