@@ -5,6 +5,8 @@ Lock did the same to a call or a broadcast, and a new link to a source's video.
 
 **Fix.** `askQuestion` shows a modal `<dialog>`. Its action is a guarded button. The questions that name nobody stay visible while a screen is shared. The browser's own question before a reload still blocks the page.
 
+Without a call, Revoke still uses the browser's dialog, which then stops no video. The worker rings behind it.
+
 A dialog that is not modal lost: a source could ignore the question about a new link, and call the previous reporter.
 
 **Test.** "the reporter's video continues while the desk asks a question" in `call-conversation.test.js`.

@@ -14,7 +14,8 @@
 
 **A change before the first reading.** Files are hashed in turn, and one that grew while it waited was still sent at its old length. In Firefox a slice ends at the old size, and `size` and `lastModified`
 never change, but `stream()` reads to the real end. So the hashing now reads the stream and compares its length, and files of up to 8 MiB wait only for each other.
-A file that is rewritten at exactly its old length before its turn is sent whole in the new version; Firefox gives a page no way to notice that.
+A file that is rewritten at exactly its old length before its turn is sent whole in the new version; Firefox gives a page no way to notice that. `outgoing-file.test.js` has the expected failure.
+A rewrite at the same length during the transfer fails it, which `firefox.test.js` shows with 64 MiB.
 
 **Tests.** `firefox.test.js` and `outgoing-file.test.js`.
 

@@ -105,3 +105,29 @@ test("a reloaded studio keeps its speaker", async (context) => {
   // A browser may give a device another ID in each page.
   await waitUntil(getSinkId, (sinkId) => sinkId !== "");
 });
+
+test("a studio whose stored devices are missing opens the default ones at the next press", async (context) => {
+  const [cluster, browser] = await Promise.all([startStudioCluster(context), launchChromium(REPORTER)]);
+  context.after(() => browser.close());
+  const studio = await StudioPage.openStudio(browser, cluster);
+  await studio.pressButton("Devices");
+  await studio.page.selectOption("#microphone-choice", { index: 1 });
+  await studio.page.selectOption("#camera-choice", { index: 1 });
+  await studio.goLive();
+  // Like Firefox without an open device, it lists none.
+  await studio.page.addInitScript(() => {
+    const { mediaDevices } = navigator;
+    const getUserMedia = mediaDevices.getUserMedia.bind(mediaDevices);
+    mediaDevices.enumerateDevices = async () => [];
+    mediaDevices.getUserMedia = (constraints) =>
+      JSON.stringify(constraints).includes("deviceId")
+        ? Promise.reject(new DOMException("", "OverconstrainedError"))
+        : getUserMedia(constraints);
+  });
+  await studio.reloadPage();
+  await studio.pressButton("Go live again");
+  await studio.waitForText("#explanation", "does not hear or see you");
+  await studio.pressButton("Turn on microphone");
+  await studio.pressButton("Turn on camera");
+  await studio.waitForText("#explanation", "gets this picture and your sound");
+});

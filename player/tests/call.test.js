@@ -208,6 +208,8 @@ test("the two links of `dev` make a call", async (context) => {
   await Promise.all([source.waitForTone(REPORTER.toneHz), desk.waitForTone(SOURCE.toneHz)]);
   await Promise.all([source.waitForColors(REPORTER.colors), desk.waitForColors(SOURCE.colors)]);
   await source.waitForText("#connection", "over TCP");
+  await desk.pressButton("Revoke source");
+  await desk.waitForText("dialog", "until the trial is opened again");
 });
 
 test("a page and the command exchange text and files", async (context) => {

@@ -225,6 +225,17 @@ test("a denied, missing or unplugged device has a way on, by keyboard", async (c
   await source.page.evaluate(() => Reflect.get(window, "stream").getTracks()[0].dispatchEvent(new Event("ended")));
   await source.waitForText("#notice", "The microphone was disconnected");
   await pressByKeyboard("Turn on microphone");
+  await source.waitForText("#microphone", "Mute");
+  await source.page.evaluate(() => {
+    navigator.permissions.query = async () => /** @type {PermissionStatus} */ ({ state: "denied" });
+    Reflect.get(window, "stream").getTracks()[0].dispatchEvent(new Event("ended"));
+    navigator.mediaDevices.getDisplayMedia = () => Promise.reject(new DOMException("", "NotAllowedError"));
+  });
+  await source.waitForText("#notice", "This page may not use the microphone");
+  await pressByKeyboard("Turn on microphone");
+  await pressByKeyboard("Share screen");
+  await source.waitForText("#notice", "The screen is not being shared");
+  await source.page.waitForSelector("#notice:empty", { state: "attached" });
   await pressByKeyboard("Devices");
   await source.page.getByLabel("Microphone").selectOption({ index: 2 });
   const deviceId = await source.page.inputValue("#microphone-choice");

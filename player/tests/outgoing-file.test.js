@@ -49,3 +49,10 @@ test("a small file is hashed while a large one is, so that a change at the same 
   disk.text = "other version";
   await assert.rejects(file.readRange(0, 5), /has changed/);
 });
+
+test("expected failure: a change at the same length is found while the file waits to be hashed", async () => {
+  const disk = { text: "first version" };
+  const file = new OutgoingFile(createChangingFile(disk));
+  disk.text = "other version";
+  assert.equal(Buffer.from(await file.readRange(0, 13)).toString(), "other version", "the bug no longer shows");
+});

@@ -153,4 +153,6 @@ test("the next guest gets no draft of the previous one, whose unsaved file stays
   assert.match(await studio.page.innerText("#unsaved-files"), /Grace[^]*memo\.txt/);
   await studio.saveScreenshot("next-guest");
   assert.equal(String(await studio.saveFile("memo.txt")), "The memo");
+  await studio.pressButton("Remove");
+  await studio.waitForText("#unsaved-files", "removed from this page");
 });

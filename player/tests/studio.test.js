@@ -178,7 +178,7 @@ test("a question behind a full list outlasts a reload, and a crash or a lock nee
   };
   await openAsker("ada", "has received");
   const waiting = await openAsker("bob", "in the queue");
-  await studio.waitForText("#question-state", "The list is full. Remove some to get the next. 1 more");
+  await studio.waitForText("#question-state", "The list is full. Remove some to get the next. 1 more is queued.");
   await studio.reloadPage();
   await studio.pressButton("Announce again");
   await studio.waitForState("announced", "Announced");

@@ -41,7 +41,7 @@ export class DeviceControls {
       this.microphone.track ? this.openMicrophone() : this.#onChange(),
     ),
     camera: new DeviceMenu(getElement("camera-choice", HTMLSelectElement), "videoinput", () =>
-      this.video.kind === "camera" ? this.video.openDevice("camera", this.#menus.camera.deviceId) : this.#onChange(),
+      this.video.kind === "camera" ? this.video.openDevice("camera", this.#menus.camera) : this.#onChange(),
     ),
     speaker: new DeviceMenu(getElement("speaker-choice", HTMLSelectElement), "audiooutput", async () => {
       this.#setAudioProblem("");
@@ -69,8 +69,7 @@ export class DeviceControls {
     guardButton(getElement("microphone", HTMLElement), toggleMicrophone, isMicrophoneOn);
     for (const kind of /** @type {const} */ (["camera", "screen"])) {
       const isOn = () => this.video.kind === kind;
-      const toggleVideo = () =>
-        isOn() ? this.video.closeDevice() : this.video.openDevice(kind, this.#menus.camera.deviceId);
+      const toggleVideo = () => (isOn() ? this.video.closeDevice() : this.video.openDevice(kind, this.#menus.camera));
       guardButton(getElement(kind, HTMLElement), toggleVideo, isOn);
     }
     const [menuButton, menu] = [getElement("show-devices", HTMLElement), getElement("devices", HTMLElement)];
@@ -130,7 +129,7 @@ export class DeviceControls {
   /** Returns whether it is open. */
   async openMicrophone() {
     const [isOpen, hasAudio] = await Promise.all([
-      this.microphone.openDevice("microphone", this.#menus.microphone.deviceId),
+      this.microphone.openDevice("microphone", this.#menus.microphone),
       this.tryStartAudio(),
     ]);
     if (isOpen && !hasAudio) {
@@ -162,7 +161,7 @@ export class DeviceControls {
     this.#isMuted = isMuted;
     this.#updateButtons();
     if (videoKind) {
-      this.video.openDevice(videoKind, cameraId);
+      this.video.openDevice(videoKind, camera);
     }
     const isOpen = await this.openMicrophone();
     // A browser accepts a speaker's ID only once the page may use a microphone.

@@ -30,6 +30,8 @@ export class InviteView {
   callUrl = "";
   /** A trial stores nothing, so its link brings its invite back. */
   isTrial = false;
+  /** Returns whether the line has a call, whose video the browser's own dialog would stop. */
+  hasCall = () => false;
   /**
    * By identifier. A revoked invite keeps its name here, for the list of calls.
    * @type {Map<string, string>}
@@ -149,7 +151,8 @@ export class InviteView {
     const period = this.isTrial ? "until the trial is opened again" : "for good";
     const question = `Revoke the invite “${name}”? Its link stops working ${period}, and a call under it ends.`;
     const revokeInvite = async () =>
-      (await askQuestion(question, "Revoke")) && this.#worker.callMethod("revokeInvite", name);
+      (this.hasCall() ? await askQuestion(question, "Revoke") : confirm(question)) &&
+      this.#worker.callMethod("revokeInvite", name);
     const buttons = createElement(
       "div",
       { className: "buttons" },

@@ -50,6 +50,11 @@ export class Line {
     });
   }
 
+  /** Whether a call rings or is connected. */
+  get hasCall() {
+    return this.#call !== undefined;
+  }
+
   /** @param {PartyEvent[]} events */
   handleEvents(events) {
     for (const event of events) {

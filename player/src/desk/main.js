@@ -14,6 +14,7 @@ import { STATE_TEXTS, describeError } from "./states.js";
 const worker = new WorkerClient(new URL("worker.js", import.meta.url));
 const invites = new InviteView(worker);
 const line = new Line(worker, (id) => invites.getName(id));
+invites.hasCall = () => line.hasCall;
 const gate = new CredentialGate(worker, {
   stateTexts: STATE_TEXTS,
   describeError,

@@ -13,23 +13,48 @@ const DISPLAY_DELAY_MS = 500;
 /** A cancelled picker needs no action, so its notice is removed after this time. */
 const SCREEN_PROBLEM_DURATION_MS = 6000;
 
+/** @param {unknown} error */
+function getErrorName(error) {
+  return Object(error).name;
+}
+
+/** @param {unknown} error */
+function isMissingDevice(error) {
+  return ["NotFoundError", "OverconstrainedError"].includes(getErrorName(error));
+}
+
 /**
  * Returns why a device did not open, and what to do about it.
  * @param {DeviceKind} kind
  * @param {unknown} error
  */
 function describeError(kind, error) {
-  const name = error instanceof Error || error instanceof DOMException ? error.name : "";
+  const name = getErrorName(error);
   if (kind === "screen") {
     return "The screen is not being shared. The request was cancelled, or the browser or the system refused it.";
   }
   if (name === "NotAllowedError" || name === "SecurityError") {
     return `This page may not use the ${kind}. Allow it beside the address bar, and turn it on again.`;
   }
-  if (name === "NotFoundError" || name === "OverconstrainedError") {
+  if (isMissingDevice(error)) {
     return `No ${kind} was found. Connect one or choose another, and turn it on again.`;
   }
   return `The ${kind} does not start. Close other programs that use it, and turn it on again.`;
+}
+
+/**
+ * Returns why the track of `kind` has ended by itself.
+ * @param {DeviceKind} kind
+ */
+async function describeTrackEnd(kind) {
+  // The browser's own button ends the sharing of a screen, which is no fault.
+  if (kind === "screen") {
+    return "";
+  }
+  const permission = await navigator.permissions?.query({ name: kind }).catch(() => undefined);
+  return permission?.state === "denied"
+    ? describeError(kind, new DOMException("", "NotAllowedError"))
+    : `The ${kind} was disconnected. Connect one, and turn it on again.`;
 }
 
 /** @typedef {{ track: MediaStreamTrack | undefined, stopCapture: () => void }} Capture */
@@ -85,10 +110,10 @@ export class DeviceSlot {
   /**
    * Replaces the track, and returns whether the new one is open. After a failure the previous one stays.
    * @param {DeviceKind} kind
-   * @param {string} deviceId Empty for the default device.
+   * @param {DeviceMenu} menu If its device is missing, the next request is for the default one.
    */
-  async openDevice(kind, deviceId) {
-    const requestCount = ++this.#requestCount;
+  async openDevice(kind, menu) {
+    const [requestCount, { deviceId }] = [++this.#requestCount, menu];
     const choice = deviceId ? { deviceId: { exact: deviceId } } : {};
     // A phone opens only one camera at a time.
     if (kind === "camera" && this.kind === kind) {
@@ -106,13 +131,21 @@ export class DeviceSlot {
         capture.stopCapture();
         return false;
       }
-      // The browser's own button ends the sharing of a screen, which is no fault.
-      const problem = kind === "screen" ? "" : `The ${kind} was disconnected. Connect one, and turn it on again.`;
-      capture.track.onended = () => this.#setCapture(undefined, undefined, problem);
+      capture.track.onended = async () => {
+        const endRequestCount = this.#requestCount;
+        this.#setCapture(undefined, undefined, "");
+        this.#setProblem(endRequestCount, await describeTrackEnd(kind));
+      };
       this.#setCapture(capture, kind, "");
       return true;
     } catch (error) {
-      this.#setProblem(requestCount, describeError(kind, error));
+      // Firefox lists no device until one is open, so the menu would never learn of the loss.
+      const isLost = kind !== "screen" && deviceId !== "" && deviceId === menu.deviceId && isMissingDevice(error);
+      if (isLost) {
+        menu.deviceId = "";
+      }
+      const lostText = `The chosen ${kind} is not connected. Turn the ${kind} on again to use the default one.`;
+      this.#setProblem(requestCount, isLost ? lostText : describeError(kind, error));
       if (kind === "screen") {
         setTimeout(() => this.#setProblem(requestCount, ""), SCREEN_PROBLEM_DURATION_MS);
       }

@@ -199,7 +199,10 @@ export class GuestView {
       if (link instanceof HTMLAnchorElement) {
         const [sender, fileName] = [createElement("bdi", {}, this.#name), createElement("bdi", {}, link.download)];
         const label = createElement("p", {}, "From ", sender, ": ", fileName);
-        getElement("unsaved-files", HTMLElement).append(createElement("li", {}, label, link));
+        // The row keeps its buttons and its state, so that the saved file can be removed.
+        message.replaceChildren(label, ...message.querySelectorAll(":scope > :is(small, .buttons)"));
+        message.className = "";
+        getElement("unsaved-files", HTMLElement).append(message);
       }
     }
   }
