@@ -7,10 +7,12 @@ use std::time::Duration;
 use blindrelay_carrier::emulator::{Client, ClientState};
 use blindrelay_carrier::web_transport::{Server, ServerConfig};
 use blindrelay_carrier::{Event, Limits, SessionId, SessionTable};
-use blindrelay_proto::{Entropy, Instant, Outbox, Transmit};
+use blindrelay_proto::{Entropy, Identity, Instant, Outbox, Transmit};
 use blindrelay_testbed::plan::create_certificate;
 
-static CONFIG: LazyLock<ServerConfig> = LazyLock::new(|| ServerConfig::new(create_certificate(&rcgen::PKCS_ED25519)));
+static CONFIG: LazyLock<ServerConfig> = LazyLock::new(|| {
+    ServerConfig::new(create_certificate(&rcgen::PKCS_ED25519), Identity::generate(&mut Entropy::from_seed(0)))
+});
 /// The client's own address, and one at which it cannot receive.
 const PORTS: [u16; 2] = [1, 2];
 
