@@ -235,7 +235,7 @@ test("a denied, missing or unplugged device has a way on, by keyboard", async (c
   await pressByKeyboard("Turn on microphone");
   await pressByKeyboard("Share screen");
   await source.waitForText("#notice", "The screen is not being shared");
-  await source.page.waitForSelector("#notice:empty", { state: "attached" });
+  await source.page.getByText("The screen is not being shared").waitFor({ state: "detached" });
   await pressByKeyboard("Devices");
   await source.page.getByLabel("Microphone").selectOption({ index: 2 });
   const deviceId = await source.page.inputValue("#microphone-choice");
