@@ -10,8 +10,10 @@ before the loss, or a request between step 2 in a directory that knew only the n
 **Fix.** On a roster that has lost data, a missing expiry gets 503 before anything is written. A list keeps the expiry when the revocation is the service's and the member has no activation,
 in the field that already holds expiries without a serial. Every `sync` records the expiries from before the loss, so a roster that 0.4.0 recovered needs only that command.
 
+The same tester then got such a link after an unnoticed rollback, because lists and publishers restore a readmission without its expiry. A readmitted subscriber without an expiry now gets 503 too, and `sync` records that expiry.
+
 **Cost.** After a loss, each `sync` writes one or two entries again for each member whose ticket is older than the loss. If the issuer's list is lost too, such a member needs an activation or a new ticket.
 
 **Limit.** If another directory removes and readmits the subscriber with a shorter ticket, and the site replaces that, all between two runs of `sync` here, this list keeps the longer expiry.
 
-**Tests.** `replaced_link_keeps_its_expiry_through_a_data_loss` and `link_waits_for_the_list_that_has_the_expiry`.
+**Tests.** `replaced_link_keeps_its_expiry_through_a_data_loss`, `link_waits_for_the_list_that_has_the_expiry` and `link_keeps_the_expiry_of_a_readmission_that_a_rollback_has_lost`.

@@ -141,7 +141,7 @@ impl Service {
                 return Err(ApiError::new(ErrorCode::UnknownMember, "the address has never been active"));
             }
             Outcome::Unrecorded => {
-                let message = "the roster has lost data, and has no record of the member; repeat the request after \
+                let message = "the roster has lost data, and may lack a ticket of the member; repeat the request after \
                                the member's activation, or once `subscriber sync` has completed the recovery";
                 return Err(ApiError::new(ErrorCode::Unconfirmed, message));
             }

@@ -1,11 +1,13 @@
 //! Carries out the steps of a [`Planner`] at the roster.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 
 use blindrelay_client::admin::MemberField::{
     self, Activation, AppliedLapse, ExpirySerial, GapSerial, InvertedStartTime, Replacement,
 };
-use blindrelay_client::admin::{Admin, AdminError, Register, SubscriberState};
+use blindrelay_client::admin::{Admin, AdminError, Register, SubscriberState, get_removal_time};
 use blindrelay_proto::{Serial, StreamId, SubscriberId, TicketFile, UnixTime};
 use blindrelay_roster::register::get_clock_serial;
 use futures_util::future::try_join_all;
@@ -18,7 +20,7 @@ use crate::record::{Entry, Record, Status};
 pub enum Outcome {
     /// The roster has no record of the member.
     Unknown,
-    /// The same, but a subscriber list may yet restore a ticket that a replacement must void.
+    /// The member has no valid ticket, but a subscriber list may yet restore one that a replacement must void.
     Unrecorded,
     /// The member has no activation, and the roster has lost the expiry that would limit a link.
     ExpiryLost,
@@ -33,12 +35,14 @@ pub struct Members {
     admin: Admin,
     channel: StreamId,
     ticket_expiry: UnixTime,
+    /// The highest [`InvertedStartTime`] that the roster has had. No list restores it after a data loss.
+    inverted_start_time: AtomicU32,
 }
 
 impl Members {
     /// Returns the members of `channel`, whose tickets are valid until `ticket_expiry`.
     pub fn new(admin: Admin, channel: StreamId, ticket_expiry: UnixTime) -> Self {
-        Self { admin, channel, ticket_expiry }
+        Self { admin, channel, ticket_expiry, inverted_start_time: AtomicU32::new(0) }
     }
 
     /// Returns the client of the roster.
@@ -49,17 +53,29 @@ impl Members {
     /// Returns the member with the address `name`.
     pub fn get_member<'a>(&'a self, name: &'a str) -> Result<Member<'a>, AdminError> {
         let id = self.admin.list_pseudonyms(name)?[0];
-        Ok(Member { admin: &self.admin, channel: self.channel, ticket_expiry: self.ticket_expiry, name, id })
+        let start_time = InvertedStartTime.create_entry(self.inverted_start_time.load(Relaxed));
+        Ok(Member {
+            admin: &self.admin,
+            channel: self.channel,
+            ticket_expiry: self.ticket_expiry,
+            start_time,
+            name,
+            id,
+        })
     }
 
     /// Reads from a roster majority, and records the time of the service's first start unless the roster has it.
     pub async fn check_roster(&self) -> Result<(), AdminError> {
         let (table, key) =
             (InvertedStartTime.get_table(self.channel), InvertedStartTime.get_key(SubscriberId([0; 16])));
-        if self.admin.read_registers(table, vec![key]).await?[0] != Register::default() {
-            return Ok(());
-        }
-        let (_, register) = InvertedStartTime.create_entry(u32::MAX - get_clock_time(&self.admin).await?);
+        let stored = self.admin.read_registers(table, vec![key]).await?[0].revoked_serial.0;
+        let value = match self.inverted_start_time.fetch_max(stored, Relaxed).max(stored) {
+            0 => u32::MAX - get_clock_time(&self.admin).await?,
+            value if value == stored => return Ok(()),
+            value => value,
+        };
+        self.inverted_start_time.fetch_max(value, Relaxed);
+        let (_, register) = InvertedStartTime.create_entry(value);
         ignore_full_roster(self.admin.write_registers(table, vec![(key, register)]).await)
     }
 }
@@ -69,6 +85,8 @@ pub struct Member<'a> {
     admin: &'a Admin,
     channel: StreamId,
     ticket_expiry: UnixTime,
+    /// The service's first start, as far as this instance knows it.
+    start_time: Entry,
     name: &'a str,
     id: SubscriberId,
 }
@@ -78,6 +96,9 @@ impl Member<'_> {
     pub async fn run_operation(&self, operation: Operation) -> Result<Outcome, AdminError> {
         let (mut record, link_serial) =
             tokio::try_join!(self.read_record(false), self.admin.read_link_serial(self.channel, self.id))?;
+        if self.start_time.1.revoked_serial.0 > record.get_value(InvertedStartTime) {
+            ignore_full_roster(self.write_entries(&[self.start_time]).await)?;
+        }
         let clock_time = get_clock_time(self.admin).await?;
         let mut planner = Planner::new(operation, clock_time);
         let (mut ticket_expiry, mut has_removed_aliases) = (None, false);
@@ -87,14 +108,13 @@ impl Member<'_> {
             let has_only_tickets = view.get_value(Activation) == 0 && !matches!(operation, Operation::SetStatus(..));
             if has_only_tickets && ticket_expiry.is_none() && view.get_status(clock_time) == Some(Status::Active) {
                 ticket_expiry = Some(self.read_ticket_expiry(&view, operation, clock_time).await?);
-            }
-            // The gap serial 1 only marks an upgrade.
-            if has_only_tickets && ticket_expiry == Some(None) && view.get_value(GapSerial) > 1 {
-                return Ok(Outcome::ExpiryLost);
+                if ticket_expiry == Some(None) && !may_precede_expiry_records(&view) {
+                    return Ok(Outcome::ExpiryLost);
+                }
             }
             let max_expiry = ticket_expiry.flatten().filter(|_| has_only_tickets);
             if max_expiry.is_some_and(|expiry| expiry.0 <= clock_time.into()) {
-                return Ok(Outcome::Lapsed);
+                return self.check_refusal(operation, &view, Outcome::Lapsed).await;
             }
             let Step { writes, decision } = planner.plan_step(&view);
             let write_step = async {
@@ -122,16 +142,12 @@ impl Member<'_> {
             record.merge_entries(writes.iter().copied());
             match decision {
                 None => {}
-                Some(Decision::Unknown) => {
-                    let is_replacement = matches!(operation, Operation::ReplaceLink(_));
-                    let is_unrecorded = is_replacement && self.admin.is_recovery_pending(self.channel).await?;
-                    return Ok(if is_unrecorded { Outcome::Unrecorded } else { Outcome::Unknown });
-                }
+                Some(Decision::Unknown) => return self.check_refusal(operation, &record, Outcome::Unknown).await,
                 Some(Decision::Lapsed) => {
                     if !writes.is_empty() {
                         self.admin.wait_for_removal_serial(record.get_subscriber().revoked_serial).await?;
                     }
-                    return Ok(Outcome::Lapsed);
+                    return self.check_refusal(operation, &record, Outcome::Lapsed).await;
                 }
                 Some(Decision::Active(serial)) => {
                     let gap_serial = Serial(record.get_value(GapSerial));
@@ -141,6 +157,19 @@ impl Member<'_> {
                 }
             }
         }
+    }
+
+    /// Returns `refusal`, unless a replacement must be repeated because a list may yet restore a ticket that `record` leaves valid.
+    async fn check_refusal(
+        &self,
+        operation: Operation,
+        record: &Record,
+        refusal: Outcome,
+    ) -> Result<Outcome, AdminError> {
+        let is_unrecorded = matches!(operation, Operation::ReplaceLink(_))
+            && record.precedes_gap()
+            && self.admin.is_recovery_pending(self.channel).await?;
+        Ok(if is_unrecorded { Outcome::Unrecorded } else { refusal })
     }
 
     /// Removes the member as a command does, which needs no new entry, and counts as a lapse at the present time.
@@ -217,6 +246,13 @@ impl Member<'_> {
         items.into_iter().for_each(|(field, item)| tables.entry(field.get_table(self.channel)).or_default().push(item));
         tables
     }
+}
+
+/// Returns whether the member's ticket may be of 0.2.0 or earlier, which recorded no expiry. The gap serial 1 marks an upgrade.
+fn may_precede_expiry_records(record: &Record) -> bool {
+    let is_readmitted =
+        get_removal_time(record.get_subscriber().revoked_serial).is_some() && record.get_value(Replacement) == 0;
+    record.get_value(GapSerial) <= 1 && !is_readmitted
 }
 
 /// Returns whether the tickets of 0.1.0 under other spellings must be void before `writes`. A roster that has such tickets has a gap serial.

@@ -36,7 +36,7 @@ impl DiskSnapshot {
 }
 
 /// Returns a function that rolls the only node back.
-fn take_snapshot(cluster: &mut Cluster) -> impl Fn(&mut Cluster) + use<> {
+pub fn take_snapshot(cluster: &mut Cluster) -> impl Fn(&mut Cluster) + use<> {
     cluster.roster[0].kill_process();
     let snapshot = DiskSnapshot::new(&cluster.roster[0]);
     cluster.roster[0].start_process("");

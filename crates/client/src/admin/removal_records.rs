@@ -21,7 +21,7 @@ pub fn get_removal_time(serial: Serial) -> Option<u32> {
 /// Returns whether a list must repeat its removal up to `serial` after a data loss: the membership service has since acted
 /// without knowing that removal, and no activation outranks it. `get_register` returns the member's fields.
 pub fn is_removal_overridden(serial: Serial, get_register: impl Fn(MemberField) -> Register) -> bool {
-    use MemberField::{Activation, GapSerial, IssuedSerial, RemovedActivation, RevocableSerial};
+    use MemberField::{Activation, GapSerial, InvertedStartTime, IssuedSerial, RemovedActivation, RevocableSerial};
     let get_serial = |field| get_register(field).revoked_serial;
     let is_unknown = match RemovalRecord::from_register(get_register(MemberField::RemovalRecord)) {
         RemovalRecord::Legacy(_) => false,
@@ -29,10 +29,9 @@ pub fn is_removal_overridden(serial: Serial, get_register: impl Fn(MemberField) 
         RemovalRecord::Outranked(bound) => bound < serial,
     };
     let has_acted = get_serial(IssuedSerial).max(get_serial(RevocableSerial)) >= get_serial(GapSerial);
-    has_acted
-        && is_unknown
-        && get_removal_time(serial)
-            .is_none_or(|time| get_serial(Activation).0 <= time.max(get_serial(RemovedActivation).0))
+    // A removal without a time preceded the service's first start.
+    let time = get_removal_time(serial).unwrap_or((u32::MAX - get_serial(InvertedStartTime).0).saturating_sub(1));
+    has_acted && is_unknown && get_serial(Activation).0 <= time.max(get_serial(RemovedActivation).0)
 }
 
 /// Returns the serial that a list revokes for an overridden removal, after it has restored the record and then read

@@ -1,8 +1,10 @@
 //! The service after the roster has lost its database.
 
+use blindrelay_client::admin::Register;
 use blindrelay_net::get_now;
+use blindrelay_proto::Serial;
 
-use super::client::{Instance, is_link_admitted_now, start_cluster};
+use super::client::{Instance, block_on, connect_admin, is_link_admitted_now, start_cluster};
 use crate::recovery::{issue_ticket, lose_database, prepare_sync, record_local_list, remove_subscriber};
 use crate::support::wait_until;
 
@@ -180,4 +182,82 @@ fn link_waits_for_the_list_that_has_the_expiry() {
     let _publisher = cluster.start_publisher("");
     assert!(is_link_admitted_now(&cluster, &cluster.read_file("ada")), "a refused request has voided the ticket");
     assert_eq!(service.get_link_expiry("ada"), Ok(expiry));
+}
+
+#[test]
+fn link_keeps_the_expiry_of_a_readmission_that_a_rollback_has_lost() {
+    let mut cluster = start_cluster(1);
+    let service = Instance::start(&cluster, "");
+    issue_ticket(&cluster, "add", "ada");
+    let restore_snapshot = crate::rollbacks::take_snapshot(&mut cluster);
+    remove_subscriber(&cluster, "ada");
+    std::fs::remove_file(cluster.get_path("ada")).unwrap();
+    issue_ticket(&cluster, "readmit --valid-for 1h", "ada");
+    let expiry = service.get_link_expiry("ada").unwrap();
+    restore_snapshot(&mut cluster);
+    // Every command restores the registers of its list.
+    issue_ticket(&cluster, "add", "ben");
+    assert_eq!(service.get_link_expiry("ada"), Err("unconfirmed".into()));
+    cluster.run_command(&prepare_sync(&cluster, "ada ben", "--yes"));
+    assert_eq!(service.get_link_expiry("ada"), Ok(expiry));
+}
+
+#[test]
+fn renewal_after_a_removal_without_a_time_survives_a_data_loss() {
+    assert_renewal_outranks_undated_removal(false);
+}
+
+#[test]
+#[should_panic(expected = "the renewal is refused")]
+fn renewal_after_a_removal_without_a_time_survives_a_data_loss_and_a_restart() {
+    assert_renewal_outranks_undated_removal(true);
+}
+
+fn assert_renewal_outranks_undated_removal(is_service_restarted: bool) {
+    for is_list_first in [true, false] {
+        let mut cluster = start_cluster(1);
+        let admin = connect_admin(&cluster, "administrator.key");
+        // The release 0.2.0 wrote this register.
+        let entries = vec![(admin.list_pseudonyms("ada@example.org").unwrap()[0], Register::removed(Serial(1)))];
+        block_on(admin.restore_registers(admin.get_channel("news"), Serial(0), entries)).unwrap();
+        cluster.run_command(&prepare_sync(&cluster, "ben", "--yes"));
+        let service = Instance::start(&cluster, "");
+        service.process.wait_for_stderr("serving");
+        let renewal_time = get_now().wall.0 + 1;
+        assert_eq!(service.set_status("ada", "active", renewal_time), "active");
+        wait_until(|| get_now().wall.0 > renewal_time + 1, String::new);
+
+        let running_service = (!is_service_restarted).then_some(service);
+        lose_database(&mut cluster, None);
+        let service = running_service.unwrap_or_else(|| Instance::start(&cluster, ""));
+        if !is_list_first {
+            service.set_status("ada", "active", renewal_time);
+        }
+        record_local_list(&cluster, "ada ben");
+        let status = service.set_status("ada", "active", renewal_time);
+        assert_eq!(status, "active", "the renewal is refused: is_list_first {is_list_first}");
+        assert!(service.get_link("ada").is_ok(), "is_list_first {is_list_first}");
+    }
+}
+
+#[test]
+fn replacement_between_two_lists_must_be_repeated() {
+    let mut cluster = start_cluster(1);
+    let service = Instance::start(&cluster, "");
+    let other = cluster.copy_files();
+    issue_ticket(&cluster, "add", "removed");
+    issue_ticket(&cluster, "add --valid-for 2s", "expired");
+    let expiry = get_now().wall.0 + 2;
+    remove_subscriber(&cluster, "removed");
+    issue_ticket(&other, "readmit", "removed");
+    issue_ticket(&other, "add --reissue", "expired");
+    lose_database(&mut cluster, None);
+    wait_until(|| get_now().wall.0 > expiry, String::new);
+    record_local_list(&cluster, "removed expired");
+    let names = ["removed", "expired"];
+    assert_eq!(names.map(|name| service.replace_link(name, 100)), names.map(|_| Err("unconfirmed".into())));
+    record_local_list(&other, "removed expired");
+    assert!(names.iter().all(|name| service.replace_link(name, 100).is_ok()));
+    let _publisher = cluster.start_publisher("");
+    assert_eq!(names.map(|name| is_link_admitted_now(&cluster, &other.read_file(name))), [false; 2]);
 }

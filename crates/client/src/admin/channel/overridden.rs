@@ -9,7 +9,7 @@ use blindrelay_proto::{Serial, StreamId, SubscriberId};
 
 use super::migration::UPGRADE_GAP_SERIAL;
 use crate::admin::MemberField::{
-    self, Activation, GapSerial, IssuedSerial, ReadmittedSerial, RemovedActivation, RevocableSerial,
+    self, Activation, GapSerial, InvertedStartTime, IssuedSerial, ReadmittedSerial, RemovedActivation, RevocableSerial,
 };
 use crate::admin::{
     Admin, AdminError, Register, RemovalRecord, SubscriberState, get_removal_time, get_repeated_serial,
@@ -112,7 +112,8 @@ pub(super) async fn find_overridden_ids(
 ) -> Result<BTreeSet<SubscriberId>, AdminError> {
     let ids: Vec<_> = ids.filter(|id| precedes_loss(list, id, SubscriberState::Removed, gap_serial)).collect();
     // The service writes the activation first, so it is read last.
-    let fields = [IssuedSerial, RevocableSerial, MemberField::RemovalRecord, RemovedActivation, Activation];
+    let fields =
+        [IssuedSerial, RevocableSerial, MemberField::RemovalRecord, RemovedActivation, InvertedStartTime, Activation];
     let get_register = read_fields(admin, list.get_channel(), gap_serial, &ids, &fields).await?;
     let is_overridden = |&(index, id): &(usize, &SubscriberId)| {
         is_removal_overridden(list.get_register(id).revoked_serial, |field| get_register(index, field))

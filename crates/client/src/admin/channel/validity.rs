@@ -12,7 +12,7 @@ use super::migration::{UPGRADE_GAP_SERIAL, get_migrated_expiry};
 use super::record::SubscriberRecord;
 use super::standing::Standing;
 use crate::admin::{Admin, AdminError, Renewal};
-use crate::store::{ListedTicket, SubscriberEntry, SubscriberList};
+use crate::store::{SubscriberEntry, SubscriberList};
 
 /// Each `subscriber add` gives another expiry, and the roster's client merges concurrent requests.
 const MAX_CONCURRENT_GROUP_COUNT: usize = 4096;
@@ -155,8 +155,8 @@ pub(super) async fn find_expired_names<'a>(
     Ok((expired_names, unverified_names))
 }
 
-/// Records the listed expiries of `names` that the roster may lack, because they are from before a data loss or have no
-/// serial. They go under the serial 0, by which the membership service limits a link if it finds no other expiry.
+/// Records the listed expiries of `names` that the roster may lack. Those from before a data loss, and those without a
+/// serial, go under the serial 0, by which the membership service limits a link if it finds no other expiry.
 /// `names` are the leading names of `comparison`.
 pub(super) async fn record_link_expiries(
     admin: &Admin,
@@ -167,13 +167,19 @@ pub(super) async fn record_link_expiries(
     let mut groups = ExpiryGroups::new();
     for (entry, record) in list_holders(list, names, comparison) {
         let is_replaced = comparison.replaced_ids.contains(&record.id);
-        let is_lost = |ticket: &&ListedTicket| {
-            ticket.serial < comparison.gap_serial && (is_replaced || ticket.serial > record.register.revoked_serial)
-        };
-        let tickets = entry.tickets.iter().filter(is_lost);
-        let keys = tickets.map(|ticket| (list.issuers.get(ticket.issuer_index), ticket.expiry));
-        for key in keys.chain(get_migrated_expiry(entry).map(|expiry| (None, expiry))) {
-            groups.entry(key).or_default().push((record.id, Serial(0)));
+        let revoked_serial = record.register.revoked_serial;
+        for ticket in &entry.tickets {
+            let serial = match ticket.serial > revoked_serial {
+                true if ticket.serial < comparison.gap_serial => Serial(0),
+                // After a rollback, a list or publisher restores a readmission without its expiry.
+                true if revoked_serial > Serial(0) => record.register.get_next_serial(),
+                false if is_replaced => Serial(0),
+                _ => continue,
+            };
+            groups.entry((list.issuers.get(ticket.issuer_index), ticket.expiry)).or_default().push((record.id, serial));
+        }
+        if let Some(expiry) = get_migrated_expiry(entry) {
+            groups.entry((None, expiry)).or_default().push((record.id, Serial(0)));
         }
     }
     restore_groups(admin, list, groups).await.or_else(|error| if error.is_roster_full() { Ok(()) } else { Err(error) })
