@@ -6,7 +6,15 @@ import { join } from "node:path";
 import { after, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 
-import { CallPage, LAPTOP, PASSPHRASE, SOURCE, launchChromium, startCallCluster } from "./call-page.js";
+import {
+  CallPage,
+  LAPTOP,
+  PASSPHRASE,
+  SOURCE,
+  installMicrophonePrompt,
+  launchChromium,
+  startCallCluster,
+} from "./call-page.js";
 import { BINARY, Process, waitUntil } from "./cluster.js";
 
 /** @import { TestContext } from "node:test" */
@@ -210,4 +218,17 @@ test("Call works again after the site was unreachable", async (context) => {
   await source.connectCall(desk, "Ada");
   await desk.waitForTone(SOURCE.toneHz);
   assert.equal(await source.page.innerText("#notice"), "");
+});
+
+test("a source can hang up while the browser asks for the microphone", async (context) => {
+  const { desk, source } = await openParties(context);
+  await source.page.evaluate(installMicrophonePrompt);
+  await source.pressButton("Call");
+  await source.waitForState("opening-microphone", "Waiting for the microphone");
+  await source.pressButton("Hang up");
+  await source.page.evaluate("allowMicrophone()");
+  await setTimeout(1000);
+  await source.waitForState("hung-up", "The call has ended");
+  await source.connectCall(desk, "Ada", "Call again");
+  assert.doesNotMatch(await desk.page.innerText("#calls"), /Missed/);
 });

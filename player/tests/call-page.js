@@ -63,6 +63,14 @@ export async function launchWithDevices(party, launch, motionSize) {
   return browser.on("disconnected", () => rm(directory, { recursive: true }));
 }
 
+/** Runs in a page: each request for the microphone waits until `allowMicrophone` is called, as at a browser's prompt. */
+export function installMicrophonePrompt() {
+  const { mediaDevices } = navigator;
+  const getUserMedia = mediaDevices.getUserMedia.bind(mediaDevices);
+  const answer = new Promise((allowMicrophone) => Object.assign(window, { allowMicrophone }));
+  mediaDevices.getUserMedia = async (constraints) => (await (constraints?.audio && answer), getUserMedia(constraints));
+}
+
 /**
  * Returns a cluster with the two sites, which stops after the test.
  * @param {TestContext} context

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { REPORTER as EDITOR, launchChromium } from "./call-page.js";
+import { REPORTER as EDITOR, installMicrophonePrompt, launchChromium } from "./call-page.js";
 import { Cluster } from "./cluster.js";
 import { StudioPage, askQuestion, openPlayer, startStudioCluster } from "./studio-page.js";
 
@@ -180,5 +180,27 @@ test("a viewer who reloads is counted once", async (context) => {
   for (let index = 0; index < 4; index++) {
     await player.waitForProgress();
     assert.notEqual(await studio.page.innerText("#viewer-count"), "2");
+  }
+});
+
+test("a late permission for the microphone starts only a broadcast that is still requested", async (context) => {
+  const cluster = await startStudioCluster(context);
+  for (const [labels, expectedState] of /** @type {const} */ ([
+    [["Announce"], "announced"],
+    [["Announce", "Cancel"], "ready"],
+    [["Cancel"], "ready"],
+    [[], "live"],
+  ])) {
+    const studio = (await StudioPage.openStudio(browser, cluster, installMicrophonePrompt)).closeAfter(context);
+    await studio.pressButton("Go live");
+    await studio.saveScreenshot("live-request");
+    for (const label of labels) {
+      await studio.pressButton(label);
+    }
+    await studio.page.evaluate("allowMicrophone()");
+    await studio.waitForText("#microphone-label", "Mute");
+    await sleep(1000);
+    await studio.page.waitForSelector(`[data-state=${expectedState}]`);
+    await (expectedState === "announced" && studio.pressButton("Cancel"));
   }
 });

@@ -108,8 +108,12 @@ test("a second click takes the guest off air, and none puts them back", async (c
     await studio.saveScreenshot(`guest-${viewport.width}`);
   }
 
+  await guest.page.setViewportSize(PHONE.viewport);
+  await sendMessage(guest, "Tell me before I am on");
   await studio.pressButton("Put on air");
   await guest.waitForText("#air", "You are on air");
+  await guest.waitForState("connected", "In the studio");
+  assert.ok(Number((await guest.page.locator("#air").boundingBox())?.y) >= 0, "the banner is above the viewport");
   const getButtonTop = () =>
     studio.page.locator("#put-on-air").evaluate((button) => button.getBoundingClientRect().top + scrollY);
   const expectedTop = await getButtonTop();

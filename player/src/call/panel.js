@@ -64,10 +64,14 @@ export class CallPanel {
     return !this.devices.microphone.track && this.devices.microphone.problem !== "";
   }
 
+  /** Whether the green button first opens the microphone. */
+  get needsMicrophone() {
+    return !this.devices.microphone.track && !this.skipsMicrophone;
+  }
+
   /** Opens the microphone unless it is open or has failed before, and returns whether the call may go ahead. */
   async prepareDevices() {
-    const needsMicrophone = !this.devices.microphone.track && !this.skipsMicrophone;
-    return needsMicrophone ? this.devices.openMicrophone() : this.devices.tryStartAudio();
+    return this.needsMicrophone ? this.devices.openMicrophone() : this.devices.tryStartAudio();
   }
 
   /**

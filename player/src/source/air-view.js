@@ -20,6 +20,11 @@ export class AirView {
   constructor(worker, panel) {
     this.#worker = worker;
     this.#panel = panel;
+    for (const type of ["resize", "scroll"]) {
+      visualViewport?.addEventListener(type, () =>
+        getElement("air", HTMLElement).style.setProperty("--top", `${visualViewport?.offsetTop}px`),
+      );
+    }
   }
 
   /** @param {{ request: number, isOnAir: boolean }} state */

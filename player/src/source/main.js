@@ -156,13 +156,22 @@ worker.handleEvents = (events) => {
 };
 panel.onDeviceChange = showState;
 panel.onConnect = async () => {
-  const [isBusy, currentLinkIndex] = [stateName === "busy", linkIndex];
-  if ((await panel.prepareDevices()) && !isActive && currentLinkIndex === linkIndex) {
-    [isActive, waitsOnLine, isQueued] = [true, isBusy, isBusy];
-    dialInvite();
-    panel.devices.setInCall(true);
-    showState(isBusy ? "queued" : "connecting");
+  const [previousName, currentDialIndex] = [stateName, ++dialIndex];
+  // The browser's prompt may stay open for long, so the source can hang up meanwhile.
+  isActive = true;
+  showState(panel.needsMicrophone ? "opening-microphone" : "connecting");
+  const isPrepared = await panel.prepareDevices();
+  if (!isActive || currentDialIndex !== dialIndex) {
+    return;
   }
+  if (!isPrepared) {
+    isActive = false;
+    return showState(previousName);
+  }
+  waitsOnLine = isQueued = previousName === "busy";
+  dialInvite();
+  panel.devices.setInCall(true);
+  showState(isQueued ? "queued" : "connecting");
 };
 panel.onHangUp = () => {
   worker.callMethod("stop");

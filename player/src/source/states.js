@@ -12,6 +12,7 @@ const STATE_TEXTS = {
     "Call the reporter",
     "Nobody hears or sees you until the reporter answers. Your camera is off unless you turn it on.",
   ],
+  "opening-microphone": ["Waiting for the microphone", "If the browser asks, allow it. The call then starts."],
   waiting: ["Calling", "Looking for the reporter."],
   absent: ["The reporter is offline", "You can stay on the line. It rings as soon as they are back."],
   ringing: ["Ringing", "The reporter does not hear or see you yet."],

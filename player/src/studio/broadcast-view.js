@@ -17,6 +17,7 @@ const FINAL_STATES = ["access-expired", "credential-revoked", "foreign"];
 
 const UNRECORDED_END_TEXT =
   "Some servers have not recorded the end. Keep this tab open, so that another studio can start.";
+const LIVE_REQUEST_TEXT = "You go on air as soon as you allow the microphone, unless you press Cancel.";
 
 export class BroadcastView {
   /** Is called when `mode` or `isOnAir` may have changed. */
@@ -44,6 +45,11 @@ export class BroadcastView {
    * @type {{ stateName: string, saving: Promise<unknown>, isRestarted: boolean } | undefined}
    */
   #pendingEnd;
+  /**
+   * A press of "Go live" that waits for the microphone. Any other choice of the editor discards it.
+   * @type {Promise<boolean> | undefined}
+   */
+  #liveRequest;
   #endDialog = getElement("end-dialog", HTMLDialogElement);
   #worker;
   #devices;
@@ -56,12 +62,7 @@ export class BroadcastView {
     this.#worker = worker;
     this.#devices = devices;
     const actions = {
-      "go-live": async () => {
-        const { track, problem } = devices.microphone;
-        if (track || problem || (await devices.openMicrophone())) {
-          this.startBroadcast("live", undefined);
-        }
-      },
+      "go-live": () => this.#goLive(),
       announce: () => this.startBroadcast("announced", undefined),
       "take-over": () => {
         worker.callMethod("takeOver");
@@ -75,8 +76,8 @@ export class BroadcastView {
     guardButton(
       getElement("end", HTMLElement),
       // `confirm` would stop the page, and with it the pictures.
-      () => (this.isOnAir ? this.#endDialog.showModal() : this.#endBroadcast()),
-      () => this.isOnAir,
+      () => (this.isOnAir ? this.#endDialog.showModal() : this.#cancelBroadcast()),
+      () => this.isOnAir || this.#liveRequest !== undefined,
     );
     getElement("cancel-end", HTMLElement).onclick = () => this.#endDialog.close();
     addEventListener("beforeunload", (event) => (this.mode !== "idle" || this.#pendingEnd) && event.preventDefault());
@@ -92,6 +93,7 @@ export class BroadcastView {
    * @param {Session | undefined} interrupted The broadcast to continue.
    */
   startBroadcast(mode, interrupted) {
+    this.#liveRequest = undefined;
     if (this.mode === "idle") {
       this.#pendingEnd = undefined;
       this.#worker.callMethod("startPublisher", session.incarnationNumber);
@@ -145,10 +147,11 @@ export class BroadcastView {
     this.updateExplanation();
     setText("go-live", !microphone.track && microphone.problem ? "Go live without microphone" : "Go live");
     setText("end", this.isOnAir ? "End" : "Cancel");
-    setShown("go-live", this.mode !== "live" && name !== "occupied" && !FINAL_STATES.includes(name));
+    const isLiveRequested = this.mode === "live" || this.#liveRequest !== undefined;
+    setShown("go-live", !isLiveRequested && name !== "occupied" && !FINAL_STATES.includes(name));
     setShown("announce", this.mode === "idle" && !FINAL_STATES.includes(name));
     setShown("take-over", name === "occupied");
-    setShown("end", this.mode !== "idle");
+    setShown("end", this.mode !== "idle" || this.#liveRequest !== undefined);
     if (focused?.closest("#call [hidden]")) {
       getElement("heading", HTMLElement).focus();
     }
@@ -159,7 +162,9 @@ export class BroadcastView {
   updateExplanation() {
     const name = document.body.dataset.state ?? "";
     let text = STATE_TEXTS[name]?.[1] ?? "";
-    if (name === "announced") {
+    if (this.#liveRequest) {
+      text = LIVE_REQUEST_TEXT;
+    } else if (name === "announced") {
       text = `The audience sees ${this.describeAnnouncement()}. ${text}`;
     } else if (name === "live") {
       const { isMuted, videoKind } = this.#devices.getChoices();
@@ -167,6 +172,29 @@ export class BroadcastView {
     }
     const isRecording = this.#pendingEnd && name !== "ending" && this.#pendingEnd.isRestarted;
     setText("explanation", isRecording ? `${text} ${UNRECORDED_END_TEXT}` : text);
+  }
+
+  async #goLive() {
+    const { track, problem } = this.#devices.microphone;
+    if (track || problem) {
+      return this.startBroadcast("live", undefined);
+    }
+    const request = (this.#liveRequest = this.#devices.openMicrophone());
+    this.showState();
+    const isOpen = await request;
+    if (request === this.#liveRequest) {
+      this.#liveRequest = undefined;
+      return isOpen ? this.startBroadcast("live", undefined) : this.showState();
+    }
+  }
+
+  /** Withdraws the editor's last step towards going on air. */
+  #cancelBroadcast() {
+    if (!this.#liveRequest) {
+      return this.#endBroadcast();
+    }
+    this.#liveRequest = undefined;
+    this.showState();
   }
 
   #endBroadcast() {
@@ -207,7 +235,7 @@ export class BroadcastView {
    * @param {boolean} isCompleted As in `onEnd`.
    */
   #setIdle(stateName, isCompleted) {
-    [this.mode, this.hasChannel] = ["idle", false];
+    [this.mode, this.hasChannel, this.#liveRequest] = ["idle", false, undefined];
     this.#endDialog.close();
     const saving = Promise.all([updateSession({ mode: "idle", liveTime: undefined }), this.onEnd(isCompleted)]);
     this.showState(stateName);
