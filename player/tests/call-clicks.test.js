@@ -173,3 +173,22 @@ test("no control covers the label of another", async (context) => {
     assert.deepEqual(problems, [], `at a width of ${width}`);
   }
 });
+
+test("a click on Mute or Turn off camera just after the source has hung up turns nothing on", async (context) => {
+  const cluster = await startCallCluster(context, 1);
+  const desk = (await CallPage.openDesk(browser, cluster)).closeAfter(context);
+  const ada = (await CallPage.open(browser, await desk.createLink("Ada"))).closeAfter(context);
+  await ada.connectCall(desk, "Ada");
+  await desk.pressButton("Turn on camera");
+  const clicks = [await desk.aimAtButton("Turn off camera"), await desk.aimAtButton("Mute")];
+  const resumeClock = await freezeClock(desk);
+  await ada.pressButton("Hang up");
+  await desk.waitForState("waiting", "Ready for calls");
+  for (const click of clicks) {
+    await click();
+  }
+  await resumeClock();
+  await ada.connectCall(desk, "Ada", "Call again");
+  const labels = await desk.page.locator("#microphone-label, #camera-label").allInnerTexts();
+  assert.deepEqual(labels, ["Unmute", "Turn on camera"]);
+});

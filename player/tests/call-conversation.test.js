@@ -232,3 +232,39 @@ test("a source can hang up while the browser asks for the microphone", async (co
   await source.connectCall(desk, "Ada", "Call again");
   assert.doesNotMatch(await desk.page.innerText("#calls"), /Missed/);
 });
+
+test("a desk that is reloaded while it rings declines nobody", async (context) => {
+  const { desk, source } = await openParties(context, { RECONNECTING_TIMEOUT_MS: 4000 });
+  await source.pressButton("Call");
+  await desk.waitForState("ringing", "Ada is calling");
+  // A closing page may not get the time to send anything.
+  await desk.page.evaluate(() => dispatchEvent(new Event("pagehide")));
+  await source.waitForState("absent", "The reporter is offline");
+  await desk.page.reload();
+  await desk.page.fill("#passphrase", PASSPHRASE);
+  await desk.page.keyboard.press("Enter");
+  await desk.waitForState("ringing", "Ada is calling");
+});
+
+test("a desk outlasts invalid timestamps, and keeps the received files if its worker fails", async (context) => {
+  const { desk, source } = await openParties(context);
+  await source.connectCall(desk, "Ada");
+  await source.page.setInputFiles("#attachment", createFile("memo.txt"));
+  await desk.pressButton("Receive");
+  await source.waitForText("#messages", "Delivered");
+  await source.page.workers()[0]?.evaluate(async (path) => {
+    const { prototype } = (await import(path)).CallParty;
+    const { sendAudio } = prototype;
+    prototype.sendAudio = function (/** @type {number} */ timestampUs, /** @type {Uint8Array} */ packet) {
+      sendAudio.call(this, timestampUs + 2 ** 60, packet);
+    };
+  }, "/source/module.js");
+  await desk.waitForText("#notice", "invalid timestamps");
+
+  await desk.page.workers()[0]?.evaluate(() => reportError(new Error("injected failure")));
+  await desk.waitForState("failed", "This page has failed");
+  await desk.page.click("summary");
+  await desk.saveScreenshot("failed-desk");
+  assert.equal(String(await desk.saveFile("memo.txt")), "memo.txt");
+  desk.errors = desk.errors.filter((text) => !text.includes("injected failure"));
+});

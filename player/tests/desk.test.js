@@ -207,10 +207,8 @@ test("a denied, missing or unplugged device has a way on, by keyboard", async (c
   /** @param {string} label */
   const pressByKeyboard = async (label) => {
     const moveFocus = () =>
-      source.page.keyboard
-        .press("Tab")
-        .then(() => source.page.evaluate(() => /** @type {HTMLElement} */ (document.activeElement).innerText.trim()));
-    await waitUntil(moveFocus, (text) => text === label);
+      source.page.keyboard.press("Tab").then(() => source.page.locator(":focus:not([aria-disabled])").allInnerTexts());
+    await waitUntil(moveFocus, ([text]) => text?.trim() === label);
     await source.page.keyboard.press("Enter");
   };
   await pressByKeyboard("Call");

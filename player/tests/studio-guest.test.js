@@ -5,7 +5,7 @@ import { writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, test } from "node:test";
 
-import { CallPage, LAPTOP, PHONE, REPORTER as EDITOR, launchChromium } from "./call-page.js";
+import { CallPage, LAPTOP, PASSPHRASE, PHONE, REPORTER as EDITOR, launchChromium } from "./call-page.js";
 import { waitUntil } from "./cluster.js";
 import { DISPLAY, MAGENTA_PARTY as GUEST, PictureProbe, launchOnDisplay, markText } from "./display.js";
 import { StudioPage, askQuestion, openPlayer, startStudioCluster } from "./studio-page.js";
@@ -156,7 +156,26 @@ test("the next guest gets no draft of the previous one, whose unsaved file stays
   assert.doesNotMatch(await studio.page.innerText("#messages"), /employer|memo/);
   assert.match(await studio.page.innerText("#unsaved-files"), /Grace[^]*memo\.txt/);
   await studio.saveScreenshot("next-guest");
+  // A failure of the worker leaves what was delivered within reach.
+  await studio.page.workers()[0]?.evaluate(() => reportError(new Error("injected failure")));
+  await studio.waitForState("failed", "This page has failed");
+  studio.errors = studio.errors.filter((text) => !text.includes("injected failure"));
+  await studio.saveScreenshot("failed-studio");
+  await studio.page.getByText("Welcome").waitFor();
   assert.equal(String(await studio.saveFile("memo.txt")), "The memo");
   await studio.pressButton("Remove");
   await studio.waitForText("#unsaved-files", "removed from this page");
+});
+
+test("a reloaded studio tells the holder of a revoked link so", async (context) => {
+  const cluster = await startStudioCluster(context);
+  const studio = (await StudioPage.openStudio(browser, cluster)).closeAfter(context);
+  const guest = (await CallPage.open(browser, await studio.createLink("Grace"))).closeAfter(context);
+  await studio.pressButton("Revoke the link");
+  await studio.page.waitForSelector("#invite-name");
+  await studio.page.reload();
+  await studio.page.fill("#passphrase", PASSPHRASE);
+  await studio.page.keyboard.press("Enter");
+  await guest.pressButton("Call");
+  await guest.waitForState("revoked", "The editor has withdrawn this link");
 });

@@ -173,6 +173,12 @@ impl Desk {
         Ok(serde_wasm_bindgen::to_value(&Vec::from_iter(rows))?)
     }
 
+    /// Returns whether an invite is revoked and has not expired, so that its holder may still call.
+    #[wasm_bindgen(js_name = hasRevokedInvite)]
+    pub fn has_revoked_invite(&self) -> bool {
+        !self.revoked.is_empty()
+    }
+
     /// Returns the reporter's line, at which calls ring.
     #[wasm_bindgen(js_name = startListener)]
     pub fn start_listener(&mut self, has_web_transport: bool) -> CallParty {

@@ -11,6 +11,8 @@ use crate::event::{AudioConfig, Event};
 const START_CODE: [u8; 3] = [0, 0, 1];
 const H264_LEVEL_1B: u8 = 9;
 const H264_LEVEL_1_1: u8 = 11;
+/// WebCodecs throws for a timestamp beyond 2^53, and the pages add offsets to it.
+const MAX_PRESENTATION_TIME_US: u64 = 1 << 52;
 const OPUS_SAMPLE_RATE: u32 = 48_000;
 
 pub struct MediaConverter {
@@ -53,6 +55,9 @@ impl MediaConverter {
         let Some((parameters, presentation_time_us)) = parameters.zip(received.description.presentation_time_us) else {
             return Some(Event::Unsupported { track: "stream", format: "not MPEG-TS".to_owned() });
         };
+        if presentation_time_us > MAX_PRESENTATION_TIME_US {
+            return Some(Event::Unsupported { track, format: "a stream with invalid timestamps".to_owned() });
+        }
         let mut unit = AccessUnit {
             rendition: received.rendition,
             is_keyframe: received.frame.is_keyframe,

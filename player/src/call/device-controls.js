@@ -9,6 +9,7 @@ import { DeviceMenu, DeviceSlot } from "../media/devices.js";
 import { addExposureListener, isExposed } from "../media/exposure.js";
 import { guardButton } from "./click-guard.js";
 
+const DEVICE_KINDS = /** @type {const} */ (["microphone", "camera", "screen"]);
 const LEVEL_INTERVAL_MS = 80;
 const LOST_SPEAKER_TEXT = "The chosen speaker is not connected, so the default speaker plays the sound.";
 const AUDIO_FAILURE_TEXT = "A part of this page did not load. Check your internet connection, and try again.";
@@ -30,6 +31,13 @@ export class DeviceControls {
   /** Only the user changes it, so it outlasts a call. */
   #isMuted = false;
   #isInCall = false;
+  /**
+   * The devices that the buttons show as on.
+   * @type {Set<DeviceKind>}
+   */
+  #shownKinds = new Set();
+  /** Whether the microphone has closed by itself while its button said "Mute". */
+  #isMicrophoneLost = false;
   #audioProblem = "";
   /** @type {Promise<void> | undefined} */
   #audioStart;
@@ -59,19 +67,22 @@ export class DeviceControls {
   constructor(worker, onChange) {
     this.#worker = worker;
     this.#onChange = onChange;
-    const isMicrophoneOn = () => this.microphone.track !== undefined && !this.#isMuted;
-    const toggleMicrophone = () => {
-      this.#isMuted = isMicrophoneOn();
-      this.#handleChange();
-      return this.microphone.track || this.openMicrophone();
-    };
-    // Every click turns a device off, but only an aimed one turns it on.
-    guardButton(getElement("microphone", HTMLElement), toggleMicrophone, isMicrophoneOn);
-    for (const kind of /** @type {const} */ (["camera", "screen"])) {
-      const isOn = () => this.video.kind === kind;
-      const toggleVideo = () => (isOn() ? this.video.closeDevice() : this.video.openDevice(kind, this.#menus.camera));
-      guardButton(getElement(kind, HTMLElement), toggleVideo, isOn);
+    for (const kind of DEVICE_KINDS) {
+      // Every click turns a device off, but only an aimed one turns it on.
+      guardButton(
+        getElement(kind, HTMLElement),
+        () => this.#toggleDevice(kind),
+        () => this.#isOn(kind),
+      );
     }
+    const microphoneButton = getElement("microphone", HTMLElement);
+    microphoneButton.addEventListener("click", () => {
+      // The click was aimed at "Mute", and holds for the next call.
+      if (microphoneButton.ariaDisabled && this.#isMicrophoneLost) {
+        this.#isMuted = true;
+        this.#handleChange();
+      }
+    });
     const [menuButton, menu] = [getElement("show-devices", HTMLElement), getElement("devices", HTMLElement)];
     const setMenuShown = (/** @type {boolean} */ isShown) => {
       menu.hidden = !isShown;
@@ -190,6 +201,35 @@ export class DeviceControls {
     }
   }
 
+  /** @param {DeviceKind} kind */
+  #isOn(kind) {
+    return kind === "microphone" ? this.microphone.track !== undefined && !this.#isMuted : this.video.kind === kind;
+  }
+
+  /** @param {DeviceKind} kind */
+  #toggleDevice(kind) {
+    this.#shownKinds.delete(kind);
+    if (kind !== "microphone") {
+      return this.#isOn(kind) ? this.video.closeDevice() : this.video.openDevice(kind, this.#menus.camera);
+    }
+    [this.#isMuted, this.#isMicrophoneLost] = [this.#isOn(kind), false];
+    this.#handleChange();
+    return this.microphone.track || this.openMicrophone();
+  }
+
+  /** Makes the click guard hold a button whose device has gone off without a click on it. */
+  #updateMeanings() {
+    for (const kind of DEVICE_KINDS) {
+      if (this.#isOn(kind)) {
+        this.#shownKinds.add(kind);
+        this.#isMicrophoneLost &&= kind !== "microphone";
+      } else if (this.#shownKinds.delete(kind)) {
+        getElement(kind, HTMLElement).dataset.meaning = crypto.randomUUID();
+        this.#isMicrophoneLost ||= kind === "microphone";
+      }
+    }
+  }
+
   async #createAudio() {
     const audio = (this.audio = new AudioGraph());
     // The context stops with this event when its speaker is disconnected.
@@ -261,6 +301,7 @@ export class DeviceControls {
   }
 
   #updateButtons() {
+    this.#updateMeanings();
     const [hasMicrophone, { kind }] = [this.microphone.track !== undefined, this.video];
     const openLabel = this.#isInCall ? "Turn on microphone" : "Check microphone";
     setText("microphone-label", this.#isMuted ? "Unmute" : hasMicrophone ? "Mute" : openLabel);

@@ -14,7 +14,7 @@ export function formatIcon(name) {
   return `<svg viewBox="0 0 24 24" aria-hidden="true"><path d="${ICONS[name]}"/><path class="slash" d="M4 3l16 18"/></svg>`;
 }
 
-/** A toggle keeps its meaning, so that the click guard lets the user unmute just after muting. */
+/** A toggle keeps its meaning through its own clicks, so that the click guard lets the user unmute just after muting. */
 export const TOGGLES_MARKUP = /* HTML */ `
   <div id="toggles" data-shareable="tree">
     <button id="microphone" data-meaning="toggle">

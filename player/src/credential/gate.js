@@ -7,7 +7,7 @@
 import { askQuestion } from "../call/dialog.js";
 import { reloadWithoutWarning } from "../call/leaving.js";
 import { findObstacle } from "../call/states.js";
-import { getElement, setShown, setText, takeFragment } from "../dom.js";
+import { createElement, getElement, setShown, setText, takeFragment } from "../dom.js";
 import { fetchFile } from "../site.js";
 import { deleteAllRecords, loadRecord, lockRecord } from "../storage.js";
 import { showCredentialNotices } from "./notices.js";
@@ -118,6 +118,17 @@ export class CredentialGate {
     setShown("gate", true);
     setShown("call", false);
     this.#form.querySelector(/** @type {"input"} */ (name === "unlocked" ? "button" : "input:enabled"))?.focus();
+  }
+
+  /**
+   * Reports that the worker has failed. What the page has confirmed to others stays within reach.
+   * @param {string[]} keptIds The elements with received messages and files.
+   */
+  showFailure(...keptIds) {
+    const kept = keptIds.map((id) => getElement(id, HTMLElement)).filter((element) => element.querySelector("li"));
+    kept.forEach((element) => element.classList.remove("card"));
+    this.#form.after(...kept.map((element) => createElement("div", { className: "card narrow" }, element)));
+    this.showState("failed");
   }
 
   async #findFirstState() {

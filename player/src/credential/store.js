@@ -62,6 +62,7 @@ export class CredentialStore {
     },
     getCredentialExpiryMs: () => this.desk.getCredentialExpiryMs(),
     startListener: () => this.#host.setParty(this.desk.startListener(HAS_WEB_TRANSPORT)),
+    hasRevokedInvite: () => this.desk.hasRevokedInvite(),
     listInvites: () => /** @type {InviteRow[]} */ (this.desk.listInvites()),
     createInvite: (/** @type {string} */ name, /** @type {number} */ dayCount) =>
       this.changeInvites((desk) => desk.createInvite(name, dayCount)),

@@ -34,8 +34,8 @@ getElement("enable-notifications", HTMLElement).onclick = async () =>
   setShown("enable-notifications", (await Notification.requestPermission()) === "default");
 worker.handleEvents = (events) => line.handleEvents(events);
 worker.handleFailure = () => {
-  line.panel.endCall();
-  gate.showState("failed");
+  line.handleEvents([{ type: "callState", name: "lost", isEnded: true }]);
+  gate.showFailure("calls");
 };
 
 await gate.showFirstState();

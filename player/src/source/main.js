@@ -149,7 +149,7 @@ function handleEvent(event) {
   }
 }
 
-worker.handleFailure = () => endCall("failed");
+worker.handleFailure = () => (panel.chat.failPendingItems(), endCall("failed"));
 worker.handleEvents = (events) => {
   events.forEach(handleEvent);
   panel.advancePlayback();

@@ -33,7 +33,6 @@ export class GuestView {
   #nameField = getElement("invite-name", HTMLInputElement);
   #link = new LinkView(() => getElement("guest-heading", HTMLElement).focus());
   #playback;
-  #chat;
   #worker;
   #devices;
 
@@ -44,7 +43,7 @@ export class GuestView {
   constructor(worker, devices) {
     this.#worker = worker;
     this.#devices = devices;
-    this.#chat = new ChatView(worker);
+    this.chat = new ChatView(worker);
     this.#playback = new PeerPlayback(this.#canvas, () => worker.callMethod("requireKeyframe"));
     this.#playback.video.drawsWhenHidden = true;
     getElement("invite-form", HTMLFormElement).onsubmit = (event) => {
@@ -86,15 +85,16 @@ export class GuestView {
     this.#updateTone();
   }
 
-  /** Listens for the holder of the stored link, if there is one. */
+  /** Listens for the holder of the stored link, and for those of revoked ones, who are told so. */
   async loadInvite() {
     const rows = await this.#worker.callMethod("listInvites");
+    const hasRevokedInvite = await this.#worker.callMethod("hasRevokedInvite");
     const { id = "", name = "" } = rows.find(({ expiryMs }) => expiryMs > Date.now()) ?? {};
     if (id !== this.#inviteId) {
       this.#discardConversation();
     }
     [this.#inviteId, this.#name] = [id, name];
-    if (this.#name && !this.#isListening) {
+    if ((this.#name || hasRevokedInvite) && !this.#isListening) {
       this.#isListening = true;
       await this.#worker.callMethod("startListener");
     }
@@ -113,7 +113,7 @@ export class GuestView {
       case "pictureRequest":
         return this.#worker.callMethod("addPicture", this.#devices.capturePicture());
       default:
-        return "id" in event ? this.#chat.handleEvent(event) : this.#playback.handleEvent(event);
+        return "id" in event ? this.chat.handleEvent(event) : this.#playback.handleEvent(event);
     }
   }
 
@@ -194,7 +194,7 @@ export class GuestView {
 
   /** Removes the messages and the draft of the current invite. An unsaved file stays, with its sender's name. */
   #discardConversation() {
-    for (const message of this.#chat.takeMessages()) {
+    for (const message of this.chat.takeMessages()) {
       const link = message.querySelector("a.unsaved");
       if (link instanceof HTMLAnchorElement) {
         const [sender, fileName] = [createElement("bdi", {}, this.#name), createElement("bdi", {}, link.download)];
@@ -213,11 +213,11 @@ export class GuestView {
     if (isEnded) {
       this.#call = undefined;
       this.#playback.discardMedia();
-      this.#chat.setConnected(false);
+      this.chat.setConnected(false);
     } else if (safetyCode && this.#call) {
       this.#call.isConnected = true;
       this.#link.showLink("", "");
-      this.#chat.setConnected(true);
+      this.chat.setConnected(true);
       setText("safety-code", safetyCode);
     }
     this.#updateTone();

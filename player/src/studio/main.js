@@ -198,7 +198,9 @@ worker.handleFailure = () => {
   isOpen = false;
   devices.setInCall(false);
   setTitle("Studio");
-  gate.showState("failed");
+  guest.chat.failPendingItems();
+  guest.chat.setConnected(false);
+  gate.showFailure("chat", "unsaved-files");
 };
 addEventListener("click", () => devices.audio?.context.resume());
 // A page that returns from the back-forward cache has lost its connections.

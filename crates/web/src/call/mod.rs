@@ -27,6 +27,8 @@ pub struct CallParty {
     packer: FramePacker,
     chat: Chat,
     receipts: Receipts,
+    /// Whether a call has come in, and is neither accepted nor over.
+    is_unanswered: bool,
 }
 
 export_tunnel_methods!(CallParty);
@@ -54,9 +56,9 @@ impl CallParty {
         self.node.hang_up(self.driver.get_now());
     }
 
-    /// Hangs up, and then closes the links.
+    /// Hangs up, and then closes the links. An unanswered caller is not declined, and so keeps dialing.
     pub fn stop(&mut self) {
-        self.node.stop(self.driver.get_now());
+        if self.is_unanswered { self.node.abort(CallEnd::Stopped) } else { self.node.stop(self.driver.get_now()) }
     }
 
     /// Sends a packet of mono Opus. Without a connected call it is dropped.
@@ -226,6 +228,7 @@ impl CallParty {
             packer: FramePacker::default(),
             chat: Chat::default(),
             receipts,
+            is_unanswered: false,
         }
     }
 
@@ -260,6 +263,7 @@ impl CallParty {
             }
             CallEvent::State(state) => {
                 let is_ended = matches!(state, CallState::Ended(_));
+                self.is_unanswered &= !is_ended && !matches!(state, CallState::Connected { .. });
                 if is_ended {
                     self.end_call();
                 }
@@ -276,6 +280,7 @@ impl CallParty {
             }
             CallEvent::Incoming { invite, .. } => {
                 self.receipts.start_call();
+                self.is_unanswered = true;
                 PartyEvent::Incoming { invite: invite.to_string() }
             }
             CallEvent::BusyCaller { invite } => PartyEvent::BusyCaller { invite: invite.to_string() },
