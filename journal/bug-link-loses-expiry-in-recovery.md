@@ -12,6 +12,9 @@ in the field that already holds expiries without a serial. Every `sync` records 
 
 The same tester then got such a link after an unnoticed rollback, because lists and publishers restore a readmission without its expiry. A readmitted subscriber without an expiry now gets 503 too, and `sync` records that expiry.
 
+The same tester found that one link request under 0.4.0 lifted the limit for good, because that release recorded its links like an administrator's tickets. Such a link is now returned only while the ticket is valid, and a replacement does not inherit its expiry
+(`link_of_release_0_4_does_not_extend_the_limit_of_later_ones`). Ignoring those records lost: it changed every imported member's link at the upgrade. The records of an earlier credential of 0.4.0's service look like an administrator's.
+
 **Cost.** After a loss, each `sync` writes one or two entries again for each member whose ticket is older than the loss. If the issuer's list is lost too, such a member needs an activation or a new ticket.
 
 **Limit.** If another directory removes and readmits the subscriber with a shorter ticket, and the site replaces that, all between two runs of `sync` here, this list keeps the longer expiry.

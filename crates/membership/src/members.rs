@@ -1,15 +1,16 @@
 //! Carries out the steps of a [`Planner`] at the roster.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 
 use blindrelay_client::admin::MemberField::{
-    self, Activation, AppliedLapse, ExpirySerial, GapSerial, InvertedStartTime, Replacement,
+    self, Activation, AppliedLapse, ExpirySerial, GapSerial, InvertedStartTime, Lapse, Replacement,
 };
 use blindrelay_client::admin::{Admin, AdminError, Register, SubscriberState, get_removal_time};
 use blindrelay_proto::{Serial, StreamId, SubscriberId, TicketFile, UnixTime};
 use blindrelay_roster::register::get_clock_serial;
+use blindrelay_roster::tables::get_field_key;
 use futures_util::future::try_join_all;
 
 use crate::planner::{Decision, Operation, Planner, Step};
@@ -37,12 +38,14 @@ pub struct Members {
     ticket_expiry: UnixTime,
     /// The highest [`InvertedStartTime`] that the roster has had. No list restores it after a data loss.
     inverted_start_time: AtomicU32,
+    /// Whether a write has begun since the roster last stored a probe.
+    needs_write_probe: AtomicBool,
 }
 
 impl Members {
     /// Returns the members of `channel`, whose tickets are valid until `ticket_expiry`.
     pub fn new(admin: Admin, channel: StreamId, ticket_expiry: UnixTime) -> Self {
-        Self { admin, channel, ticket_expiry, inverted_start_time: AtomicU32::new(0) }
+        Self { admin, channel, ticket_expiry, inverted_start_time: 0.into(), needs_write_probe: false.into() }
     }
 
     /// Returns the client of the roster.
@@ -58,14 +61,32 @@ impl Members {
             admin: &self.admin,
             channel: self.channel,
             ticket_expiry: self.ticket_expiry,
+            needs_write_probe: &self.needs_write_probe,
             start_time,
             name,
             id,
         })
     }
 
-    /// Reads from a roster majority, and records the time of the service's first start unless the roster has it.
+    /// Reads from a roster majority. After a request has written, it also writes, because full disks still answer reads.
     pub async fn check_roster(&self) -> Result<(), AdminError> {
+        self.record_start_time().await?;
+        if !self.needs_write_probe.swap(false, Relaxed) {
+            return Ok(());
+        }
+        self.write_probe().await.inspect_err(|_| self.needs_write_probe.store(true, Relaxed))
+    }
+
+    /// Raises the [`Lapse`] of the empty subscriber, which no member has.
+    async fn write_probe(&self) -> Result<(), AdminError> {
+        let (table, key) = (Lapse.get_table(self.channel), get_field_key(&[], Lapse as u8));
+        let count = self.admin.peek_registers(table, vec![key]).await?[0].revoked_serial.0;
+        let (_, register) = Lapse.create_entry(count.saturating_add(1));
+        ignore_full_roster(self.admin.write_registers(table, vec![(key, register)]).await)
+    }
+
+    /// Records the time of the service's first start, unless the roster has it.
+    async fn record_start_time(&self) -> Result<(), AdminError> {
         let (table, key) =
             (InvertedStartTime.get_table(self.channel), InvertedStartTime.get_key(SubscriberId([0; 16])));
         let stored = self.admin.read_registers(table, vec![key]).await?[0].revoked_serial.0;
@@ -87,6 +108,7 @@ pub struct Member<'a> {
     ticket_expiry: UnixTime,
     /// The service's first start, as far as this instance knows it.
     start_time: Entry,
+    needs_write_probe: &'a AtomicBool,
     name: &'a str,
     id: SubscriberId,
 }
@@ -190,10 +212,15 @@ impl Member<'_> {
         let next_serial = record.get_subscriber().get_next_serial();
         let keys = [next_serial, Serial(record.get_value(ExpirySerial))].map(|serial| (self.id, serial));
         let expiries = self.admin.read_ticket_expiries(self.channel, &keys).await?;
-        if matches!(operation, Operation::ReplaceLink(_)) && expiries[0] > Some(UnixTime(clock_time.into())) {
+        let ((current_expiry, link_expiry), (replaced_expiry, _)) = (expiries[0], expiries[1]);
+        let is_valid = |expiry| expiry > Some(UnixTime(clock_time.into()));
+        if matches!(operation, Operation::ReplaceLink(_)) && is_valid(current_expiry) {
             self.write_entries(&[ExpirySerial.create_entry(next_serial.0)]).await?;
         }
-        Ok(expiries[0].or(expiries[1]))
+        // While the ticket is valid, a member keeps getting the link that the release 0.4.0 has handed out.
+        let expiry = current_expiry.or(replaced_expiry);
+        let keeps_link = operation == Operation::GetLink && (expiry.is_none() || is_valid(expiry));
+        Ok(expiry.max(link_expiry.filter(|_| keeps_link)))
     }
 
     /// The release 0.1.0 may have stored a removal under another spelling only.
@@ -236,6 +263,7 @@ impl Member<'_> {
 
     /// The fields of one table share a batch, for which a full roster has room in whole or not at all.
     async fn write_entries(&self, entries: &[Entry]) -> Result<(), AdminError> {
+        self.needs_write_probe.fetch_or(!entries.is_empty(), Relaxed);
         let keyed = entries.iter().map(|&(field, register)| (field, (field.get_key(self.id), register)));
         let writes = self.group_by_table(keyed).into_iter();
         try_join_all(writes.map(|(table, entries)| self.admin.write_registers(table, entries))).await.map(drop)

@@ -108,7 +108,18 @@ impl Record {
         let (record, register) = (self.get_removal_record(), self.get_subscriber());
         let removed_activation_time = self.get_value(RemovedActivation);
         let is_unexplained = self.get_removed_serial() > self.get_value(RevocableSerial);
+        // A publisher has restored a revocation that a replacement or renewal had followed.
+        let is_readmission_restored = register.state == SubscriberState::Unknown
+            && self.get_register(ReadmittedSerial) != Register::default()
+            && self.get_value(ReadmittedSerial) == register.revoked_serial.0;
         let serial = match record {
+            // A rollback has brought back a record that such a readmission had undone. One from before a data loss may be a list's.
+            RemovalRecord::Written(bound)
+                if is_readmission_restored
+                    && (self.get_value(GapSerial)..register.revoked_serial.0).contains(&bound.0) =>
+            {
+                return None;
+            }
             RemovalRecord::Written(bound) => {
                 // The record of a restored removal may lie below a readmission that the service had already begun.
                 let is_own_readmission =
@@ -116,14 +127,7 @@ impl Record {
                 return (!record.is_undone_by(register) || is_own_readmission)
                     .then_some(Removal { time: bound.0.max(removed_activation_time), bound });
             }
-            // A publisher has restored a revocation that a replacement or renewal had followed.
-            _ if register.state == SubscriberState::Unknown
-                && self.get_register(ReadmittedSerial) != Register::default()
-                && self.get_value(ReadmittedSerial) == register.revoked_serial.0
-                && record.get_bound() <= register.revoked_serial =>
-            {
-                return None;
-            }
+            _ if is_readmission_restored && record.get_bound() <= register.revoked_serial => return None,
             // A command that was delayed past an activation, or a removal that was restored.
             RemovalRecord::Outranked(bound) => is_unexplained.then_some(bound.max(register.revoked_serial))?,
             RemovalRecord::Legacy(bound) => find_legacy_removal(register, bound, |field| self.get_value(field))?,

@@ -1,6 +1,7 @@
 //! The steps of an issue and a removal that the membership service takes one at a time.
 
 use blindrelay_proto::{Serial, StreamId, SubscriberId, TicketFile, UnixTime};
+use blindrelay_roster::tables::get_issuer_id;
 
 use super::tickets::TicketRequest;
 use super::{Admin, AdminError, Register};
@@ -72,15 +73,21 @@ impl Admin {
         self.roster.record_link(self.timeout, channel, self.get_signing_key(), (id, serial), expiry).await
     }
 
-    /// Returns the latest expiry that any issuer has recorded for each of `subscribers`, given with a next serial.
-    /// The tickets of [`record_link`](Self::record_link) do not count.
+    /// Returns, to a membership service, the latest recorded expiries for each of `subscribers`, given with a next serial:
+    /// that of the administrators' tickets, and that of the links which services of the release 0.4.0 recorded like tickets.
     pub async fn read_ticket_expiries(
         &self,
         channel: StreamId,
         subscribers: &[(SubscriberId, Serial)],
-    ) -> Result<Vec<Option<UnixTime>>, AdminError> {
-        let issuers = self.roster.list_issuers(self.timeout, channel).await?;
-        let renewals = self.roster.read_issuer_renewals(self.timeout, channel, &issuers, subscribers).await?;
-        Ok(renewals.into_iter().map(|renewal| renewal.expiry.max(renewal.unconfirmed_expiry)).collect())
+    ) -> Result<Vec<(Option<UnixTime>, Option<UnixTime>)>, AdminError> {
+        let issuers = self.roster.list_issuers(self.timeout, channel).await?.into_iter();
+        let (services, administrators): (Vec<_>, Vec<_>) = issuers
+            .partition(|(issuer, link_expiry)| link_expiry.0 > 0 || *issuer == get_issuer_id(self.get_signing_key()));
+        let read_expiries = async |issuers| {
+            let renewals = self.roster.read_issuer_renewals(self.timeout, channel, issuers, subscribers).await?;
+            Ok::<_, AdminError>(renewals.into_iter().map(|renewal| renewal.expiry.max(renewal.unconfirmed_expiry)))
+        };
+        let (tickets, links) = tokio::try_join!(read_expiries(&administrators), read_expiries(&services))?;
+        Ok(tickets.zip(links).collect())
     }
 }

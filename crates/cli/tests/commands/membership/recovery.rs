@@ -1,6 +1,6 @@
 //! The service after the roster has lost its database.
 
-use blindrelay_client::admin::Register;
+use blindrelay_client::admin::{Register, SubscriberState};
 use blindrelay_net::get_now;
 use blindrelay_proto::Serial;
 
@@ -260,4 +260,26 @@ fn replacement_between_two_lists_must_be_repeated() {
     assert!(names.iter().all(|name| service.replace_link(name, 100).is_ok()));
     let _publisher = cluster.start_publisher("");
     assert_eq!(names.map(|name| is_link_admitted_now(&cluster, &other.read_file(name))), [false; 2]);
+}
+
+#[test]
+fn readmitted_member_survives_a_replacement_and_a_rollback() {
+    let mut cluster = start_cluster(1);
+    let service = Instance::start(&cluster, "");
+    service.set_status("ada", "active", 100);
+    remove_subscriber(&cluster, "ada");
+    let restore_snapshot = crate::rollbacks::take_snapshot(&mut cluster);
+    let publisher = cluster.start_publisher("");
+    issue_ticket(&cluster, "readmit", "ada");
+    let link = service.replace_link("ada", 200).unwrap();
+    assert!(is_link_admitted_now(&cluster, &link));
+    restore_snapshot(&mut cluster);
+    let admin = connect_admin(&cluster, "administrator.key");
+    let ids = vec![admin.list_pseudonyms("ada@example.org").unwrap()[0]];
+    let get_state = || block_on(admin.read_registers(admin.get_channel("news"), ids.clone())).unwrap()[0].state;
+    wait_until(|| get_state() == SubscriberState::Unknown, || publisher.get_stderr());
+    assert_eq!(service.set_status("ada", "active", 100), "active");
+    cluster.run_command(&prepare_sync(&cluster, "ada", "--yes"));
+    assert!(is_link_admitted_now(&cluster, &service.get_link("ada").unwrap()));
+    assert!(!is_link_admitted_now(&cluster, &cluster.read_file("ada")), "the replaced ticket plays");
 }

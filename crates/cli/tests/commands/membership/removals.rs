@@ -11,7 +11,7 @@ use serde_json::json;
 
 use super::client::{Instance, TOKEN, block_on, connect_admin, start_cluster};
 use crate::recovery::{format_states, issue_ticket, remove_subscriber};
-use crate::support::{Cluster, wait_until};
+use crate::support::{Cluster, fetch_path, wait_until};
 
 fn count_entries(cluster: &Cluster) -> u64 {
     let status = block_on(connect_admin(cluster, "administrator.key").get_status(None)).unwrap();
@@ -212,4 +212,44 @@ fn removal_by_a_command_of_release_0_4_outranks_an_early_activation() {
         block_on(admin.write_registers(field.get_table(channel), vec![(id, register)])).unwrap();
     }
     assert_eq!(service.get_link("ada"), Err("member_lapsed".into()));
+}
+
+#[test]
+fn link_of_release_0_4_does_not_extend_the_limit_of_later_ones() {
+    let cluster = start_cluster(1);
+    issue_ticket(&cluster, "add --valid-for 1h", "ada");
+    issue_ticket(&cluster, "add --valid-for 2s", "ben");
+    let short_expiry = get_now().wall.0 + 2;
+    let service = Instance::start(&cluster, "");
+    let expiry = service.get_link_expiry("ada").unwrap();
+    // That release recorded each link as a renewal.
+    let admin = connect_admin(&cluster, "membership.key");
+    let subscribers =
+        ["ada@example.org", "ben@example.org"].map(|name| (admin.list_pseudonyms(name).unwrap()[0], Serial(1)));
+    let link_expiry = UnixTime(get_now().wall.0 + 86_400);
+    block_on(admin.restore_renewals(admin.get_channel("news"), None, &subscribers, link_expiry)).unwrap();
+    service.replace_link("ada", 100).unwrap();
+    assert_eq!(service.get_link_expiry("ada"), Ok(expiry));
+    wait_until(|| get_now().wall.0 > short_expiry, String::new);
+    assert_eq!(service.get_link("ben"), Err("member_lapsed".into()));
+}
+
+#[test]
+fn service_is_unhealthy_while_the_roster_cannot_store_a_lapse() {
+    let mut cluster = start_cluster(1);
+    let process_id = cluster.roster[0].process().id();
+    let service = Instance::start(&cluster, "");
+    service.set_status("ada", "active", 100);
+    let limit_file_size = |limit: &str| {
+        let arguments = format!("--pid {process_id} --fsize={limit}:");
+        assert!(cluster.create_command("prlimit", &arguments).status().unwrap().success());
+    };
+    let has_health = |status| fetch_path(service.metrics_port.number, "/health").0 == status;
+    wait_until(|| has_health(200), || service.process.get_stderr());
+    limit_file_size("4096");
+    let lapse = json!({ "email": "ada@example.org", "status": "lapsed", "event_time": 200 });
+    assert_eq!(service.post_json("status", lapse).0, 503);
+    wait_until(|| has_health(503), || service.process.get_stderr());
+    limit_file_size("unlimited");
+    wait_until(|| has_health(200), || service.process.get_stderr());
 }
