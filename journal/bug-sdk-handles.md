@@ -10,8 +10,6 @@
 | After `close`, 5 to 22% of the starts on the same address failed | `close` returned before the socket was dropped | It returns after that | `close_returns_after_the_socket_is_closed` |
 | After a cancelled removal, `read_states` said `Active`, and an issue failed with `Removed` | It did not read the removal bound | It returns `Unknown` | `no_ticket_is_issued_within_the_bound_of_an_interrupted_removal` |
 
-**Open.** A viewer with a stored manifest whose relays have all moved needs 3.4 s to join, although its new ticket lists the new relays. A ticket
-has no manifest version, so its relays could as well be revoked ones, which must not learn the viewer's address sooner than necessary. No fix was tried.
-`viewer_with_an_outdated_manifest_tries_the_relays_of_its_ticket_within_3_s` is expected to fail.
+A viewer with an outdated stored manifest [joined late](bug-outdated-manifest-delays-join.md).
 
 The second fix first imported a module that only the workspace's features enable, so that no program could compile the SDK, as a model check of the manual found. `.ci/run` now builds the crate alone.

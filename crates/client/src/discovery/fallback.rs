@@ -17,6 +17,8 @@ use crate::sdk::confinement::Confinement;
 
 /// A search shows the client's address to a resolver and to more relays, so a short outage starts none.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Replaces that for a client that has never had an answer, so that its join takes under 3 s. A call party still waits.
+const FIRST_SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// An idle link ends with an acknowledgement and resumes with a ping, and neither is a sign of failure.
 const MIN_UNANSWERED_SEND_COUNT: u32 = 3;
 /// The time between searches doubles from `SILENCE_TIMEOUT` up to this.
@@ -45,6 +47,7 @@ pub struct DiscoveryFallback {
     bootstrap: Bootstrap,
     confinement: Confinement,
     silence: Option<Silence>,
+    has_received: bool,
     /// Hints are not authenticated, so their searches are spaced like those of a silence until one finds a new manifest.
     next_hinted_search: Instant,
     hinted_search_interval: Duration,
@@ -93,8 +96,12 @@ impl DiscoveryFallback {
             self.next_hinted_search = now + self.hinted_search_interval;
             self.select_sources(node)?
         } else {
-            let is_due =
-                |silence: &&mut Silence| silence.send_count >= MIN_UNANSWERED_SEND_COUNT && now >= silence.next_search;
+            let is_joining = !self.has_received && node.get_relay_budget().is_none();
+            let is_due = |silence: &&mut Silence| {
+                let is_early = is_joining && !silence.has_searched;
+                let lead = if is_early { SILENCE_TIMEOUT - FIRST_SILENCE_TIMEOUT } else { Duration::ZERO };
+                silence.send_count >= MIN_UNANSWERED_SEND_COUNT && now + lead >= silence.next_search
+            };
             let silence = self.silence.as_mut().filter(is_due)?;
             silence.has_searched = true;
             silence.next_search = now + silence.search_interval;
@@ -157,7 +164,7 @@ struct ObservedNode<'a, N> {
 
 impl<N: Node> Node for ObservedNode<'_, N> {
     fn handle_datagram(&mut self, now: Now, source: SocketAddr, datagram: &mut [u8]) {
-        self.fallback.silence = None;
+        (self.fallback.silence, self.fallback.has_received) = (None, true);
         self.node.handle_datagram(now, source, datagram);
     }
 
@@ -177,5 +184,56 @@ impl<N: Node> Node for ObservedNode<'_, N> {
 
     fn poll_timeout(&self) -> Option<Instant> {
         self.node.poll_timeout()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::UdpSocket;
+
+    use blindrelay_net::{EventLoop, Socket, get_now};
+    use blindrelay_proto::{
+        Contact, Identity, Manifest, RelayEntry, Role, Serial, Signed, Signer, StreamId, SubscriberId, Ticket,
+        UnixTime, ViewerAccess,
+    };
+
+    use super::*;
+    use crate::ViewerConfig;
+    use crate::node::ViewerNode;
+
+    #[test]
+    fn viewer_with_an_outdated_manifest_asks_the_relays_of_its_ticket_within_2_s() {
+        let (mut now, mut entropy, expiry) = (get_now(), Entropy::from_seed(1), UnixTime(1 << 40));
+        let [organization, administrator, identity] = [(); 3].map(|()| Identity::generate(&mut entropy));
+        let sockets = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+        let [old_contact, new_contact] = sockets
+            .each_ref()
+            .map(|socket| Contact { address: socket.local_addr().unwrap(), key: identity.public().exchange });
+        let relays = vec![RelayEntry::new(old_contact, identity.public().signing, String::new())];
+        let manifest = Signed::new(Manifest { version: 1, expiry, relays, ..Manifest::default() }, &organization);
+        let trust = Trust::with_manifest(organization.public().signing, manifest, now.wall).unwrap();
+        let (channel, subscriber) = (StreamId([1; 16]), SubscriberId(entropy.generate_array()));
+        let ticket = Ticket { channel, subscriber, serial: Serial(1), expiry, identity: *identity.public() };
+        let access = ViewerAccess {
+            organization: *trust.organization(),
+            bootstrap: vec![new_contact].into(),
+            ticket: Signer::issue(&organization, administrator, Role::Administrator, expiry).sign(ticket),
+            identity,
+            channel_secret: None,
+        };
+        let mut fallback = DiscoveryFallback::new(access.bootstrap.clone(), Confinement::default());
+        let config = ViewerConfig { access, trust: Some(trust), zone: None, last_position: None };
+        let mut viewer = ViewerNode::new(config, now, entropy);
+        let event_loop = EventLoop::new(Socket::bind(([127, 0, 0, 1], 0).into()).unwrap()).unwrap();
+
+        let deadline = now.instant + Duration::from_secs(2);
+        while fallback.search.is_none() {
+            assert!(now.instant <= deadline, "no search has started");
+            DiscoveryFallback::observe(&mut fallback, &mut viewer).advance(now, &mut Outbox::default());
+            fallback.poll_trust(now.instant, &mut viewer, || event_loop.create_waker());
+            now.instant = viewer.poll_timeout().unwrap().max(now.instant + Duration::from_millis(1));
+        }
+        sockets[1].set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        sockets[1].recv(&mut [0; 2048]).unwrap();
     }
 }

@@ -38,22 +38,6 @@ fn unanswered_viewer_tries_the_few_relays_with_a_gateway_or_ipv6() {
     assert_eq!(untried_addresses, BTreeSet::new());
 }
 
-#[test]
-#[should_panic(expected = "no relay of the ticket was tried")]
-fn viewer_with_an_outdated_manifest_tries_the_relays_of_its_ticket_within_3_s() {
-    let cluster = Cluster::start();
-    let mut config = cluster.issue_ticket();
-    let address = SocketAddr::from((Ipv4Addr::LOCALHOST, 1));
-    (config.trust, config.access.bootstrap) = (Some(cluster.trust.clone()), create_bootstrap([address].into_iter()));
-    let (mut now, mut outbox) = (get_now(), Outbox::default());
-    let mut viewer = ViewerNode::new(config, now, Entropy::from_seed(1));
-    for _ in 0..290 {
-        now.instant += Duration::from_millis(10);
-        viewer.advance(now, &mut outbox);
-    }
-    assert!(outbox.iter().any(|transmit| transmit.destination == address), "no relay of the ticket was tried");
-}
-
 #[tokio::test]
 async fn relays_of_an_unusable_address_family_do_not_count_toward_the_relay_limit() {
     let cluster = Cluster::start();
