@@ -11,6 +11,10 @@ rule_files:
 scrape_configs:
   # `blindrelay manifest follow --prometheus-targets FILE` lists the jobs blindrelay-relay, -roster and -distributor.
   - job_name: blindrelay-nodes
+    # Relays are not trusted, so none may send Prometheus elsewhere or fill its memory.
+    follow_redirects: false
+    body_size_limit: 1MB
+    sample_limit: 2000
     file_sd_configs:
       - files: [blindrelay/targets.json]
   - job_name: blindrelay-membership

@@ -28,7 +28,7 @@ The balancer's plans always started at their first target, which would fill 40 n
 Each listed relay admits the first relays of a credential, up to its count, so a thief cannot displace a running one. Relays that start together would split the slots differently at each,
 so a relay asks one listed relay first, the same for all. A thief can ignore that order and show each listed relay other relays, but none of them, and no viewer, ever knows more than the count.
 
-A relay withdraws if more refuse than accept it, which repairs the split after a listed relay's restart. The first version counted refusals from before the withdrawal, and a waiting relay then never got a free slot.
+A relay withdraws if more refuse than accept it, which repairs a split. [A tie](bug-waiting-relay-displaces-running.md) needed a further rule. The first version counted refusals from before the withdrawal, and a waiting relay then never got a free slot.
 
 ## Measurements
 

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::codec::encode;
 use crate::credential::{Credential, Delegable, Delegated, Role};
 use crate::endpoint::{Contact, Reachable};
+use crate::endpoint_policy::EndpointPolicy;
 use crate::id::truncate;
 use crate::identity::VerifyingKey;
 use crate::manifest::{Manifest, RelayEntry};
@@ -68,8 +69,10 @@ impl EnrolledRelays {
         self.0.iter().find(|record| record.relay().signing_key == *signing_key)
     }
 
-    /// Takes those of `candidates` that are valid, collide with no earlier one or node of `manifest`, and are within
-    /// their credential's count. The second argument of `is_valid` says whether `self` holds the record already.
+    /// Takes those of `candidates` that are valid, have endpoints that `manifest` allows, collide with no earlier one or
+    /// node of `manifest`, and are within their credential's count.
+    ///
+    /// The second argument of `is_valid` says whether `self` holds the record already.
     pub(crate) fn select(
         &self,
         manifest: Option<&Manifest>,
@@ -82,13 +85,16 @@ impl EnrolledRelays {
             manifest.relays.iter().for_each(|relay| taken.insert(relay, relay.signing_key));
             manifest.roster.iter().chain(&manifest.distributors).for_each(|node| taken.insert(node, node.signing_key));
         }
-        let mut relay_counts = BTreeMap::new();
+        let (policy, mut relay_counts) = (manifest.map(EndpointPolicy::new), BTreeMap::new());
         let is_accepted = |record: &Delegated<Enrollment>| {
             let (relay, credential) = (record.relay(), record.credential.get_unverified());
             let Role::Enrollment { max_relay_count } = credential.role else { return false };
             let relay_count = relay_counts.entry(credential.identity.signing).or_insert(0);
             let is_valid = || is_valid(record, verified.get(&relay.signing_key) == Some(&record));
-            let is_accepted = *relay_count < max_relay_count && !taken.collides_with(relay) && is_valid();
+            let is_accepted = *relay_count < max_relay_count
+                && !taken.collides_with(relay)
+                && policy.as_ref().is_none_or(|policy| policy.check_relay(relay).is_ok())
+                && is_valid();
             if is_accepted {
                 *relay_count += 1;
                 taken.insert(relay, relay.signing_key);
@@ -128,7 +134,7 @@ impl TakenNames {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Entropy, ExchangeKey, Identity, Manifest, NodeEndpoint, Signed, Signer};
+    use crate::{Entropy, ExchangeKey, Gateway, Identity, Manifest, NodeEndpoint, Signed, Signer};
     use crate::{Trust, UnixTime};
 
     const WALL: UnixTime = UnixTime(100);
@@ -172,6 +178,58 @@ mod tests {
         assert_eq!(list_indexes(&trust), [1]);
         assert!(trust.set_enrolled_relays(records, EXPIRY));
         assert_eq!(list_indexes(&trust), [0; 0]);
+    }
+
+    /// Returns whether a relay with `endpoints` may enroll beside a listed one with `listed_endpoints`.
+    fn is_accepted(listed_endpoints: &str, endpoints: &str) -> bool {
+        let create_entry = |index, endpoints: &str| {
+            let parse_endpoint = |text: &str| match text.parse() {
+                Ok(address) => NodeEndpoint::Address(address),
+                Err(_) => NodeEndpoint::Gateway(Gateway { url: text.to_owned(), certificate_hash: None }),
+            };
+            let (mut relay, mut texts) = (create_relay(index), endpoints.split(' '));
+            relay.contact.address = texts.next().unwrap().parse().unwrap();
+            RelayEntry { alternatives: texts.map(parse_endpoint).collect(), ..relay }
+        };
+        let relays = vec![create_entry(0, listed_endpoints)];
+        let manifest = Manifest { version: 1, expiry: EXPIRY, relays, ..Manifest::default() };
+        // A viewer can get the record before the manifest.
+        let mut trust = Trust::new(create_identity(1).public().signing);
+        trust.set_enrolled_relays([issue_signer(2, 1).sign(Enrollment(create_entry(1, endpoints)))], WALL);
+        trust.update_manifest(Signed::new(manifest, &create_identity(1)), WALL).unwrap();
+        list_indexes(&trust) == [1]
+    }
+
+    #[test]
+    fn addresses_are_public_or_in_a_range_of_the_listed_relays() {
+        for address in ["198.51.100.7:1", "[2001:db8::7]:1", "10.200.0.1:1"] {
+            assert!(is_accepted("192.0.2.1:1 10.0.0.1:1", address), "{address}");
+        }
+        let refused_hosts = "127.0.0.1 0.0.0.0 169.254.169.254 192.168.0.1 172.31.0.1 100.64.0.1 224.0.0.251 \
+            255.255.255.255 [::1] [::] [::ffff:127.0.0.1] [::127.0.0.1] [64:ff9b::a00:1] [fd00::1] [fe80::1] [ff02::1]";
+        for host in refused_hosts.split_whitespace() {
+            for endpoints in [format!("{host}:1"), format!("198.51.100.7:1 {host}:1")] {
+                assert!(!is_accepted("192.0.2.1:1 10.0.0.1:1", &endpoints), "{endpoints}");
+            }
+        }
+        assert!(is_accepted("127.0.0.1:1", "127.0.0.1:2 [::1]:2 wss://localhost:3/ https://127.0.0.1:4/"));
+    }
+
+    #[test]
+    fn urls_have_the_first_address_or_the_domain_of_a_listed_relay() {
+        let listed = "192.0.2.1:1 wss://relay-1.example.net/ wss://192.0.2.1:8443/relay https://example.com/";
+        let is_url_accepted = |url| is_accepted(listed, &format!("198.51.100.7:1 198.51.100.8:1 {url}"));
+        for url in ["https://relay-7.example.net/", "wss://a.b.example.net:8443/relay", "wss://198.51.100.7/"] {
+            assert!(is_url_accepted(url), "{url}");
+        }
+        let refused_urls = "ws://relay-7.example.net/ http://relay-7.example.net/ wss://relay-7.example.net:22/ \
+            wss://relay-7.example.net/admin wss://relay-7.example.net/?a wss://example.org/ wss://other.com/ \
+            wss://notexample.net/ wss://example.net.example.org/ wss://example.org?.example.net/ \
+            wss://example.org\\.example.net/ wss://example.net:443@example.org/ wss://localhost/ wss://127.0.0.1/ \
+            wss://198.51.100.8/ wss://10.0.2.1/ wss://2130706433/ wss://[::1]/ wss://198.51.100.7:22/";
+        for url in refused_urls.split_whitespace() {
+            assert!(!is_url_accepted(url), "{url}");
+        }
     }
 
     #[test]

@@ -15,6 +15,7 @@ pub mod counters;
 pub mod credential;
 pub mod distribution;
 pub mod endpoint;
+pub mod endpoint_policy;
 pub mod enrollment;
 pub mod entropy;
 mod exchange;

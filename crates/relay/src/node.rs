@@ -169,7 +169,7 @@ impl RelayNode {
             manifest_messages: ManifestMessages::new(&config.trust),
             manifest_responder: ManifestResponder::new(config.trust.organization()),
             stored_manifest: ManifestId::default(),
-            enrollment: enrollment::EnrollmentService::new(&config),
+            enrollment: enrollment::EnrollmentService::new(&config, now.instant),
             config,
             endpoint,
             peers: BTreeMap::new(),

@@ -108,7 +108,8 @@ pub async fn show_status(context: &Context, options: StatusOptions) -> Result<()
         probe_gateways(admin.trust(), options.admin.timeout)
     );
     let (status, mut newest_trust) = (status?, admin.get_newest_trust());
-    let enrollments = status.relays.iter().filter_map(|relay| relay.enrollment.clone());
+    let proven_relays = status.relays.iter().filter(|relay| relay.is_address_proven);
+    let enrollments = proven_relays.filter_map(|relay| relay.enrollment.clone());
     if newest_trust.set_enrolled_relays(enrollments, get_now().wall)
         || newest_trust.manifest_id() != admin.trust().manifest_id()
     {

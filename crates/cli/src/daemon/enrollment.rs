@@ -5,8 +5,9 @@ use std::path::PathBuf;
 use anyhow::Result;
 use blindrelay_client::discovery::resolve_name;
 use blindrelay_net::get_now;
+use blindrelay_proto::endpoint_policy::EndpointPolicy;
 use blindrelay_proto::enrollment::MAX_ENROLLMENT_LENGTH;
-use blindrelay_proto::{Delegated, Enrollment, Entropy, Identity, Reachable, RelayEntry, Trust, TrustError};
+use blindrelay_proto::{Delegated, Enrollment, Entropy, Identity, Reachable, Trust, TrustError};
 use blindrelay_relay::EnrollmentState;
 use clap::Args;
 
@@ -54,15 +55,6 @@ impl EnrollmentOptions {
             node.listen.unwrap_or(select_bind_address(relay.contact.address, relay.list_contacts().count()));
 
         let (credential, trust) = context.load_credential(path, &node.manifest, "enrollment")?;
-        // A host's own name often resolves to a loopback address there.
-        let is_loopback = |relay: &RelayEntry| relay.list_contacts().all(|contact| contact.address.ip().is_loopback());
-        if is_loopback(&relay) && !trust.iterate_viewer_relays().any(is_loopback) {
-            let address = relay.contact.address;
-            return Err(failure!(
-                InvalidInput,
-                "--advertise gives the loopback address {address}, which no viewer reaches"
-            ));
-        }
         let record = credential.signer.sign(Enrollment(relay));
         if trust.verify(&record, get_now().wall) == Err(TrustError::Unauthorized) {
             return Err(failure!(
@@ -90,9 +82,12 @@ pub(super) fn check_enrollment(trust: &Trust, record: &Delegated<Enrollment>) ->
     if let Err(error) = trust.verify_credential(&record.credential, get_now().wall) {
         return Err(anyhow::Error::new(error).context("the enrollment credential is not valid"));
     }
-    let address = record.relay().contact.address;
-    match trust.enrolled_relays().find_record(&record.relay().signing_key) {
-        Some(_) => Ok(()),
+    let (relay, address) = (record.relay(), record.relay().contact.address);
+    if trust.enrolled_relays().find_record(&relay.signing_key).is_some() {
+        return Ok(());
+    }
+    match trust.manifest().and_then(|manifest| EndpointPolicy::new(manifest).check_relay(relay).err()) {
+        Some(cause) => Err(failure!(InvalidInput, "--advertise or --acme: {cause}")),
         None => Err(failure!(InvalidInput, "the manifest gives an address of this relay, {address}, to another node")),
     }
 }

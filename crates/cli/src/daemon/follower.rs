@@ -77,11 +77,16 @@ pub fn follow_manifest(context: &Context, options: &FollowOptions) -> Result<()>
     Ok(())
 }
 
+/// An enrolled relay becomes a target once it has answered at that address, and stays one until it is no longer listed.
 async fn update_enrolled_relays(monitor: &CredentialFile, trust: &mut Trust) -> Result<()> {
     let mut listed = trust.clone();
     listed.set_enrolled_relays([], get_now().wall);
     let status = Admin::start(monitor.clone(), listed)?.with_timeout(REFRESH_INTERVAL).get_status(None).await?;
-    trust.set_enrolled_relays(status.relays.into_iter().filter_map(|relay| relay.enrollment), get_now().wall);
+    let previous = trust.enrolled_relays().clone();
+    let records = status.relays.into_iter().filter_map(|relay| {
+        relay.enrollment.filter(|record| relay.is_address_proven || previous.records().contains(record))
+    });
+    trust.set_enrolled_relays(records, get_now().wall);
     Ok(())
 }
 

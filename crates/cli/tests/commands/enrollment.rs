@@ -1,5 +1,7 @@
 //! `credential create enrollment` and `relay --enroll`.
 
+use std::net::TcpListener;
+
 use serde_json::Value;
 
 use crate::support::{Cluster, Port, Process, Workspace, fetch_path, wait_until};
@@ -54,6 +56,34 @@ fn relay_enrolls_takes_viewers_frees_its_slot_and_exits_at_a_revocation() {
     start_relay(&outdated_host, &ports[0]).assert_exit(4);
     cluster.wait_for_status(|status| status["healthy"] == true && list_enrolled_nodes(status).is_empty());
     viewers.iter().for_each(Process::wait_for_frames);
+}
+
+#[test]
+fn status_and_prometheus_use_no_tcp_at_an_address_where_the_relay_does_not_answer() {
+    let (cluster, ports) = (Cluster::start(1, 1), [(); 4].map(|()| Port::reserve()));
+    let [first_port, second_port, silent_port, honest_port] = ports.each_ref().map(|port| port.number);
+    let mock = TcpListener::bind(("127.0.0.1", first_port)).unwrap();
+    mock.set_nonblocking(true).unwrap();
+    cluster.run_command("credential create enrollment --max-relays 3");
+    cluster.run_command("credential create monitor");
+    let host = create_host(&cluster);
+    // The first of these answers only at its second address, and the other at none.
+    let _relays = [
+        format!("{first_port} --advertise 127.0.0.1:{second_port} --listen 127.0.0.1:{second_port}"),
+        format!("{silent_port} --listen 127.0.0.1:0"),
+    ]
+    .map(|flags| {
+        let url = format!("wss://127.0.0.1:{first_port}/");
+        host.spawn_process(&format!("relay --enroll enrollment.key --advertise {url} --advertise 127.0.0.1:{flags}"))
+    });
+    cluster.wait_for_status(|status| list_enrolled_nodes(status).len() == 2);
+
+    let _honest_relay = start_relay(&host, &ports[3]);
+    let follower = cluster.spawn_process("manifest follow --prometheus-targets targets.json --credential monitor.key");
+    follower.wait_for_stderr("targets.json");
+    let has_target = |port| cluster.read_file("targets.json").contains(&format!(":{port}\""));
+    wait_until(|| has_target(honest_port), || follower.get_stderr());
+    assert_eq!([has_target(first_port), has_target(silent_port), mock.accept().is_ok()], [false; 3]);
 }
 
 #[test]

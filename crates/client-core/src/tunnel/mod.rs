@@ -26,6 +26,7 @@ use blindrelay_session::ZoneId;
 use blindrelay_transport::LinkStatus;
 
 pub use self::carrier::{Carrier, CarrierEvent, TunnelFault};
+pub use self::fallback::FALLBACK_DELAY;
 use self::fallback::Fallback;
 pub use self::slot::CONNECT_TIMEOUT;
 use self::slot::{IDLE_TIMEOUT, Slot};

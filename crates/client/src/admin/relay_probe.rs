@@ -10,13 +10,14 @@ use std::time::Duration;
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::{
     Delegated, DistributorEntry, Enrollment, Entropy, ExchangeKey, Instant, ManifestId, Node, Now, Outbox, Reachable,
-    RelayEntry, Signer, StreamId, Trust,
+    RelayEntry, Signer, StreamId, Trust, UnixTime,
 };
 use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::{Admission, Message, Refusal, RelayStatus};
 use blindrelay_session::viewer_sample::ViewerSample;
 use blindrelay_transport::{Endpoint, EndpointConfig, Event, LinkId};
 
+use crate::node::tunnel::FALLBACK_DELAY;
 use crate::sdk::driver::{Driven, QueuedEvent};
 
 /// The time between two new links. It keeps the handshakes of a large cluster below about 10 Mbit/s.
@@ -44,6 +45,8 @@ pub struct RelayReport {
     pub status: Option<RelayStatus>,
     /// Why the relay refused the administrator.
     pub refusal: Option<Refusal>,
+    /// Whether the relay has completed a handshake at its first address. Only that shows that an enrolled one is there.
+    pub is_address_proven: bool,
     viewers: ViewerSample,
 }
 
@@ -110,6 +113,7 @@ struct Target {
 struct Query {
     target: Target,
     is_connected: bool,
+    is_first_address: bool,
     next_request: Option<Instant>,
     has_sent_manifest: bool,
 }
@@ -132,6 +136,10 @@ pub(super) struct RelayProbe {
     deadline: Option<Instant>,
     event: Option<ProbeFinished>,
     is_stopping: bool,
+    /// A relay that answers before this time has done so over UDP.
+    fallback_time: Instant,
+    /// Set once UDP has worked. It hides the enrolled relays from the driver, which would try a silent one's gateways.
+    listed_trust: Option<Trust>,
 }
 
 impl RelayProbe {
@@ -150,6 +158,8 @@ impl RelayProbe {
             deadline: Some(now.instant + config.timeout),
             event: None,
             is_stopping: false,
+            fallback_time: now.instant + FALLBACK_DELAY,
+            listed_trust: None,
             config,
         };
         probe.update_targets();
@@ -172,15 +182,29 @@ impl RelayProbe {
             .collect()
     }
 
+    fn update_listed_trust(&mut self) {
+        self.listed_trust.insert(self.config.trust.clone()).set_enrolled_relays([], UnixTime(0));
+    }
+
     /// Makes the reports and queries match the relays of the manifest.
     fn update_targets(&mut self) {
+        if self.listed_trust.is_some() {
+            self.update_listed_trust();
+        }
         let mut previous_reports = std::mem::take(&mut self.reports);
         for entry in self.config.kind.list_nodes(self.trust()) {
             let relay = entry.contact.key;
             let report = previous_reports.remove(&relay).filter(|report| report.entry == entry).unwrap_or_else(|| {
                 self.waiting_targets.push_back(Target { relay, worker_index: 0 });
                 let enrollment = self.config.trust.enrolled_relays().find_record(&entry.signing_key).cloned();
-                RelayReport { entry, enrollment, status: None, refusal: None, viewers: ViewerSample::default() }
+                RelayReport {
+                    entry,
+                    enrollment,
+                    status: None,
+                    refusal: None,
+                    is_address_proven: false,
+                    viewers: ViewerSample::default(),
+                }
             });
             self.reports.insert(relay, report);
         }
@@ -197,9 +221,16 @@ impl RelayProbe {
     /// Connects to every address of the target. The first link that answers is kept.
     fn start_query(&mut self, now: Instant, target: Target) {
         self.record_progress(now);
-        for contact in self.reports.get(&target.relay).into_iter().flat_map(|report| report.entry.list_contacts()) {
+        let contacts = self.reports.get(&target.relay).into_iter().flat_map(|report| report.entry.list_contacts());
+        for (index, contact) in contacts.enumerate() {
             let link = self.endpoint.connect(now, contact, target.worker_index);
-            let query = Query { target, is_connected: false, next_request: None, has_sent_manifest: false };
+            let query = Query {
+                target,
+                is_connected: false,
+                is_first_address: index == 0,
+                next_request: None,
+                has_sent_manifest: false,
+            };
             self.queries.insert(link, query);
         }
     }
@@ -215,11 +246,22 @@ impl RelayProbe {
         match event {
             Event::Connected { .. } => {
                 query.is_connected = true;
-                self.close_queries(|other| other.target == target && !other.is_connected);
+                let Some(report) = self.reports.get_mut(&target.relay) else { return };
+                report.is_address_proven |= query.is_first_address;
+                let is_listed = report.enrollment.is_none();
+                let has_used_udp = now.instant < self.fallback_time || report.entry.list_gateways().next().is_none();
+                if has_used_udp && self.listed_trust.is_none() {
+                    self.update_listed_trust();
+                }
+                if self.queries.values().filter(|other| other.target == target && other.is_connected).count() > 1 {
+                    return self.close_queries(|other| other.target == target && other.is_first_address);
+                }
+                // An enrolled relay's first address may still answer, until this query ends.
+                let is_needed = |other: &Query| other.is_connected || (other.is_first_address && !is_listed);
+                self.close_queries(|other| other.target == target && !is_needed(other));
                 let ProbeConfig { trust, signer, stream, .. } = &self.config;
                 let admission = Admission::Credential(signer.credential.clone());
                 self.endpoint.send_hello(link, *stream, trust, admission, &signer.identity);
-                let is_listed = self.reports.get(&target.relay).is_some_and(|report| report.enrollment.is_none());
                 if self.config.kind == ProbeKind::RelayStatus
                     && is_listed
                     && target.worker_index == 0
@@ -379,7 +421,7 @@ impl Driven for RelayProbe {
     }
 
     fn get_trust(&self) -> Option<&Trust> {
-        Some(self.trust())
+        self.listed_trust.as_ref().or(Some(self.trust()))
     }
 
     fn adopt_trust(&mut self, _now: Now, trust: &Trust) {

@@ -39,7 +39,7 @@ impl RelayNode {
             return Err(Refusal::Full);
         }
         let grant = spare_grant.map_or_else(|| self.verify_hello(now, link, hello), Ok)?;
-        self.check_enrollment_rules(now, link, &grant, &hello.admission)?;
+        self.check_enrollment_rules(now, link, &grant, hello)?;
         let role = grant.role;
         let stream = match role {
             PeerRole::Reporter | PeerRole::Source | PeerRole::Transit => StreamKey::Line(hello.stream),

@@ -175,6 +175,66 @@ fn all_listed_relays_admit_the_same_relays_up_to_the_count() {
     }
 }
 
+/// Returns a network in which one enrolled relay has the only slot and another waits for it, and the former's address.
+fn start_full_enrollment(listed_count: u8, seed: u64) -> (Network, SocketAddr) {
+    let mut network = Network::new(listed_count, seed);
+    let signer = issue_credential(&mut network, 1);
+    for _ in 0..2 {
+        network.enroll_relays(&signer, 1);
+        network.run_for(2000 + 135 * seed);
+    }
+    let running_address = network.enrolled[0].address;
+    (network, running_address)
+}
+
+#[test]
+fn restarted_listed_relays_never_list_the_waiting_relay() {
+    for (listed_count, seed) in (1..=3).flat_map(|listed_count| (0..4).map(move |seed| (listed_count, seed))) {
+        let (mut network, running_address) = start_full_enrollment(listed_count, seed);
+        for interval_ms in [8000, 500] {
+            for (index, duration_ms) in
+                (0..listed_count.into()).map(|index| (Some(index), interval_ms)).chain([(None, 8000)])
+            {
+                index.into_iter().for_each(|index| network.restart_listed_relay(index));
+                for _ in 0..duration_ms / 50 {
+                    network.run_for(50);
+                    let is_running = |address: &SocketAddr| *address == running_address;
+                    assert!(
+                        list_registrations(&network).iter().flatten().all(is_running),
+                        "{listed_count}, seed {seed}"
+                    );
+                }
+            }
+            assert_eq!(list_registrations(&network), vec![[running_address].into(); listed_count.into()]);
+        }
+    }
+}
+
+#[test]
+fn waiting_relay_returns_the_slot_that_one_of_two_listed_relays_has_freed() {
+    for (index, seed) in (0..2).flat_map(|index| (0..4).map(move |seed| (index, seed))) {
+        let (mut network, running_address) = start_full_enrollment(2, seed);
+        network.cut_pairs.push((network.listed[index].address, running_address));
+        network.run_for(7000);
+        network.cut_pairs.clear();
+        network.run_for(8000);
+        assert_eq!(list_registrations(&network), vec![[running_address].into(); 2], "index {index}, seed {seed}");
+    }
+}
+
+#[test]
+fn viewers_are_not_told_of_a_relay_that_has_never_answered_at_its_address() {
+    let (mut network, _) = start_shared_broadcast(EXPIRY);
+    let (signer, false_address) = (issue_credential(&mut network, 1), SocketAddr::from(([10, 9, 9, 9], 1)));
+    network.enroll_relay(&signer, Some(false_address));
+    for _ in 0..100 {
+        network.run_for(100);
+        let mut relays = network.viewers.iter().flat_map(|viewer| viewer.host.node.trust().enrolled_relays().iter());
+        assert!(relays.all(|relay| relay.contact.address != false_address));
+    }
+    assert!(list_registrations(&network)[0].contains(&false_address));
+}
+
 #[test]
 fn relay_enrolls_while_any_one_listed_relay_runs() {
     for running_index in 0..3 {

@@ -68,6 +68,8 @@ pub struct Network {
     pub parties: Vec<Host<CallNode>>,
     /// The sources whose datagrams no listed relay receives.
     pub blocked_addresses: BTreeSet<SocketAddr>,
+    /// The pairs of relays that lose all datagrams between them.
+    pub cut_pairs: Vec<(SocketAddr, SocketAddr)>,
     listed_identities: Vec<Identity>,
     roster: (Host<RosterNode>, MemoryStorage),
     in_flight: Inboxes,
@@ -131,6 +133,7 @@ impl Network {
             viewers: Vec::new(),
             parties: Vec::new(),
             blocked_addresses: BTreeSet::new(),
+            cut_pairs: Vec::new(),
             listed_identities,
             roster: (create_host(roster, contact.address), MemoryStorage::default()),
             in_flight: Inboxes::new(),
@@ -156,13 +159,17 @@ impl Network {
     /// Starts `count` relays with the enrollment credential `signer`.
     pub fn enroll_relays(&mut self, signer: &Signer, count: usize) {
         for _ in 0..count {
-            let (identity, address) = (Identity::generate(&mut self.entropy), self.allocate_address());
-            let mut trust = self.trust.clone();
-            assert!(
-                trust.set_enrolled_relays([signer.sign(Enrollment(create_entry(&identity, address)))], self.now.wall)
-            );
-            self.enrolled.push(create_relay(identity, trust, address, self.now, self.entropy.fork()));
+            self.enroll_relay(signer, None);
         }
+    }
+
+    /// Starts a relay that advertises `false_address`, or else its own.
+    pub fn enroll_relay(&mut self, signer: &Signer, false_address: Option<SocketAddr>) {
+        let (identity, address) = (Identity::generate(&mut self.entropy), self.allocate_address());
+        let record = signer.sign(Enrollment(create_entry(&identity, false_address.unwrap_or(address))));
+        let mut trust = self.trust.clone();
+        assert!(trust.set_enrolled_relays([record], self.now.wall));
+        self.enrolled.push(create_relay(identity, trust, address, self.now, self.entropy.fork()));
     }
 
     /// Replaces the listed relay at `index` with a new process.
@@ -222,6 +229,10 @@ impl Network {
                 self.publisher.node.handle_job_result(now, job.run());
             }
             self.publisher.run_turn(now, arrivals, &mut self.in_flight);
+            for (first, second) in self.cut_pairs.iter().flat_map(|&(first, second)| [(first, second), (second, first)])
+            {
+                arrivals.entry(first).or_default().retain(|(source, _)| *source != second);
+            }
             for relay in &self.listed {
                 arrivals
                     .entry(relay.address)

@@ -8,9 +8,11 @@ mod registrant;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use blindrelay_proto::{Delegated, EnrolledRelays, Enrollment, Entropy, ExchangeKey, Instant, Now, Trust, TrustError};
+use blindrelay_proto::{
+    Delegated, EnrolledRelays, Enrollment, Entropy, ExchangeKey, Instant, Now, StreamId, Trust, TrustError,
+};
 use blindrelay_session::MessageEndpoint;
-use blindrelay_session::message::{Admission, Message, Refusal, VIEWER_ENROLLMENT_COUNT};
+use blindrelay_session::message::{Admission, Hello, Message, Refusal, VIEWER_ENROLLMENT_COUNT};
 use blindrelay_transport::{Event, Flow, LinkId, RateLimit};
 
 pub use self::registrant::EnrollmentState;
@@ -21,6 +23,11 @@ use crate::admission::{Grant, PeerRole};
 
 /// Either end gives up a registration after this much silence.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// For this long after its start, a listed relay keeps its slots for the relays that its previous process listed. They
+/// need [`SILENCE_TIMEOUT`] to notice a crash.
+const RESERVATION_DURATION: Duration = Duration::from_secs(6);
+/// The stream in the hello of a relay that waits for a slot. Every other registration has zeros.
+const WAITING_STREAM: StreamId = StreamId([1; 16]);
 const UPDATE_INTERVAL: Duration = Duration::from_millis(200);
 /// Registrations per second. Each makes the worker rebuild its list.
 const MAX_REGISTRATION_RATE: f64 = 50.0;
@@ -42,6 +49,9 @@ pub(super) struct EnrollmentService {
     /// The links of the relays that have registered here.
     registered_links: BTreeSet<LinkId>,
     registration_limit: RateLimit,
+    reservation_end: Instant,
+    /// The enrolled relays that have answered a probe, and so are at an address that they advertise.
+    proven_relays: BTreeSet<ExchangeKey>,
     child_links: BTreeSet<LinkId>,
     /// The viewers that are due for a sample.
     pending_viewers: BTreeSet<LinkId>,
@@ -58,7 +68,7 @@ impl EnrollmentService {
         self.own_record.is_some()
     }
 
-    pub fn new(config: &RelayConfig) -> Self {
+    pub fn new(config: &RelayConfig, now: Instant) -> Self {
         let own_record = config.trust.enrolled_relays().find_record(&config.identity.public().signing).cloned();
         let seed = u64::from_le_bytes(blindrelay_proto::id::truncate(&config.identity.public().exchange.0));
         Self {
@@ -66,6 +76,8 @@ impl EnrollmentService {
             own_record,
             registered_links: BTreeSet::new(),
             registration_limit: RateLimit::default(),
+            reservation_end: now + RESERVATION_DURATION,
+            proven_relays: BTreeSet::new(),
             child_links: BTreeSet::new(),
             pending_viewers: BTreeSet::new(),
             redirect_count: 0,
@@ -117,12 +129,17 @@ impl RelayNode {
         now: Now,
         link: LinkId,
         grant: &Grant,
-        admission: &Admission,
+        hello: &Hello,
     ) -> Result<(), Refusal> {
         let is_sibling = grant.role == PeerRole::Child && grant.key == self.config.identity.public().signing;
-        match admission {
+        match &hello.admission {
             _ if is_sibling || matches!(grant.role, PeerRole::Viewer | PeerRole::Administrator) => Ok(()),
             _ if self.enrollment.own_record.is_some() => Err(TrustError::Unauthorized.into()),
+            Admission::Enrollment(_)
+                if hello.stream == WAITING_STREAM && now.instant < self.enrollment.reservation_end =>
+            {
+                Err(Refusal::Full)
+            }
             Admission::Enrollment(record) => self.register_relay(now, link, record),
             _ if grant.is_enrolled() && self.enrollment.child_links.len() >= MAX_CHILD_LINK_COUNT => Err(Refusal::Full),
             _ => Ok(()),
@@ -191,11 +208,9 @@ impl RelayNode {
         if has_changed {
             self.enrollment.has_changed = true;
             let previous_keys = BTreeSet::from_iter(previous.iter().map(|relay| relay.contact.key));
-            for relay in self.config.trust.enrolled_relays().iter() {
-                if !previous_keys.contains(&relay.contact.key) {
-                    self.capacity.survey.add_new_relay(relay.contact.key);
-                }
-            }
+            let keys = BTreeSet::from_iter(self.config.trust.enrolled_relays().iter().map(|relay| relay.contact.key));
+            keys.difference(&previous_keys).for_each(|key| self.capacity.survey.add_new_relay(*key));
+            self.enrollment.proven_relays.retain(|key| keys.contains(key));
         }
         has_changed
     }
@@ -271,7 +286,12 @@ impl RelayNode {
 
     /// Gives the viewers that are due some enrolled relays to fail over to.
     fn send_samples(&mut self, now: Instant) {
-        let service = &mut self.enrollment;
+        let (service, samples) = (&mut self.enrollment, self.capacity.survey.samples());
+        for key in self.config.trust.enrolled_relays().iter().map(|relay| relay.contact.key) {
+            if samples.get(&key).is_some_and(|sample| sample.load.is_some()) {
+                service.has_changed |= service.proven_relays.insert(key);
+            }
+        }
         if service.has_changed && service.pending_viewers.is_empty() && now >= service.next_sweep {
             let viewers = self.peers.iter().filter(|(_, peer)| peer.grant.role == PeerRole::Viewer);
             service.pending_viewers.extend(viewers.map(|(link, _)| *link));
@@ -281,7 +301,8 @@ impl RelayNode {
             return;
         }
         let is_answering = |record: &&Delegated<Enrollment>| {
-            self.capacity.survey.samples().get(&record.relay().contact.key).is_none_or(|sample| sample.load.is_some())
+            let key = &record.relay().contact.key;
+            service.proven_relays.contains(key) && samples.get(key).is_none_or(|sample| sample.load.is_some())
         };
         let relays = Vec::from_iter(self.config.trust.enrolled_relays().records().iter().filter(is_answering));
         for _ in 0..MAX_SAMPLED_VIEWER_COUNT {

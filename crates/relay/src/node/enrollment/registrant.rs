@@ -11,7 +11,7 @@ use blindrelay_session::MessageEndpoint;
 use blindrelay_session::message::{Admission, Message, Refusal};
 use blindrelay_transport::{Endpoint, Event, LinkId};
 
-use super::SILENCE_TIMEOUT;
+use super::{SILENCE_TIMEOUT, WAITING_STREAM};
 use crate::RelayConfig;
 
 /// The next relay is asked too if one has not answered within this time.
@@ -43,6 +43,15 @@ enum Outcome {
     Failed,
 }
 
+/// Whether the relay has one of its credential's slots.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum SlotState {
+    Undecided,
+    /// More listed relays have accepted than refused it. That lasts while they are silent, as during their restarts.
+    Held,
+    Waiting,
+}
+
 #[derive(Default)]
 struct Registration {
     /// Its attempts take the relay's addresses in turn.
@@ -70,6 +79,7 @@ impl Registration {
 
 pub(super) struct Registrant {
     record: Delegated<Enrollment>,
+    slot_state: SlotState,
     manifest_id: ManifestId,
     registrations: BTreeMap<ExchangeKey, Registration>,
     /// The link of the unanswered request for the other enrolled relays.
@@ -80,7 +90,14 @@ pub(super) struct Registrant {
 impl Registrant {
     pub fn new(record: Delegated<Enrollment>) -> Self {
         let (manifest_id, registrations) = Default::default();
-        Self { record, manifest_id, registrations, request_link: None, next_request: Instant::ZERO }
+        Self {
+            record,
+            slot_state: SlotState::Undecided,
+            manifest_id,
+            registrations,
+            request_link: None,
+            next_request: Instant::ZERO,
+        }
     }
 
     pub fn get_state(&self) -> EnrollmentState {
@@ -108,7 +125,8 @@ impl Registrant {
         match event {
             Event::Connected { .. } => {
                 let admission = Admission::Enrollment(Box::new(self.record.clone()));
-                endpoint.send_hello(link, StreamId([0; 16]), &config.trust, admission, &config.identity);
+                let stream = if self.slot_state == SlotState::Waiting { WAITING_STREAM } else { StreamId([0; 16]) };
+                endpoint.send_hello(link, stream, &config.trust, admission, &config.identity);
                 endpoint.set_authorized(link);
                 endpoint.set_ping_delay(link, PING_DELAY);
             }
@@ -145,10 +163,17 @@ impl Registrant {
             }
         }
         let EnrollmentState { mut acceptance_count, refusal_count } = self.get_state();
-        // After a listed relay's restart, a waiting relay may have taken the slot of one that the others list.
-        if acceptance_count > 0 && refusal_count > acceptance_count {
-            self.close_links(now, endpoint);
-            acceptance_count = 0;
+        // If one listed relay has lost the slot's holder, a waiting relay can take it there. The holder wins a tie.
+        let has_all_outcomes = self.registrations.values().all(|it| it.outcome != Outcome::Untried);
+        let loses_tie = has_all_outcomes && refusal_count > 0 && self.slot_state != SlotState::Held;
+        if refusal_count + usize::from(loses_tie) > acceptance_count {
+            self.slot_state = SlotState::Waiting;
+            if acceptance_count > 0 {
+                self.close_links(now, endpoint);
+                acceptance_count = 0;
+            }
+        } else if acceptance_count > 0 && has_all_outcomes {
+            self.slot_state = SlotState::Held;
         }
         let mut attempt_count = 0;
         for registration in self.registrations.values_mut() {
