@@ -336,6 +336,7 @@ impl RelayConnection {
     }
 
     fn handle_message(&mut self, now: Now, link: LinkId, message: Message) -> Option<ConnectionEvent> {
+        tracing::trace!(?link, name = message.get_name(), "a message arrived");
         match message {
             Message::Manifest(manifest) => {
                 let result = self.trust.update_manifest(manifest, now.wall);

@@ -9,7 +9,7 @@ use blindrelay_proto::{
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use strum::EnumCount;
+use strum::{EnumCount, IntoStaticStr};
 
 use blindrelay_transport::{
     Endpoint, Flow, LinkId, MAX_EXTENDED_ANSWER_LENGTH, ResumptionGrant, ResumptionProof, ResumptionTarget,
@@ -36,7 +36,7 @@ pub const FULL_RETRY_AFTER_MS: u16 = 500;
 pub const VIEWER_ENROLLMENT_COUNT: usize = 8;
 
 /// A message on the control or bulk flow.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, EnumCount)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, EnumCount, IntoStaticStr)]
 #[allow(missing_docs)]
 pub enum Message {
     /// The initiator's first message.
@@ -171,7 +171,7 @@ pub enum Message {
 }
 
 /// What a viewer and its relay exchange about a key stream. Its `Announce`, `Reply` and `KeySlice` need no such envelope.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, IntoStaticStr)]
 pub enum KeyStreamMessage {
     /// Asks for the header while the stream arrives, and with a cursor for the slices from there on.
     Follow(Option<KeyCursor>),
@@ -449,6 +449,11 @@ pub fn get_home_steering(stream: &StreamId) -> u8 {
 }
 
 impl Message {
+    /// Returns the name of the variant, for logs. The fields may be secret.
+    pub fn get_name(&self) -> &'static str {
+        if let Self::KeyStream(_, message) = self { message.into() } else { self.into() }
+    }
+
     /// Encodes the message.
     pub fn encode(&self) -> Bytes {
         codec::encode(self).into()

@@ -149,7 +149,8 @@ impl ViewerNode {
             self.use_held_bundle(now, earlier_bytes);
         }
         let Some(current_incarnation) = self.receiver.get_incarnation() else { return };
-        match self.receiver.handle_bundle(now, bytes.clone()) {
+        let result = self.receiver.handle_bundle(now, bytes.clone());
+        match result.inspect_err(|error| tracing::trace!(?link, ?error, "the bundle was refused")) {
             Ok((incarnation, _)) if incarnation == current_incarnation => {}
             Err(BundleError::Malformed | BundleError::BadSignature) => {
                 self.hold_later_bundles(now, link, current_incarnation.number);

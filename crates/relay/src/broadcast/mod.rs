@@ -225,6 +225,7 @@ impl Broadcast {
 
     pub fn handle_message(&mut self, context: &mut Context<'_>, link: LinkId, role: PeerRole, message: Message) {
         use PeerRole::{Child, Parent, Publisher, Viewer};
+        tracing::trace!(?link, ?role, distributor = ?self.distributor, name = message.get_name(), "a message arrived");
         match (role, message) {
             (Viewer, Message::ReceiveRate(rate)) => context.endpoint.apply_rate_hint(link, rate),
             (Viewer, Message::UnfollowKeys) => {

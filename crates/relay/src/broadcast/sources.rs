@@ -39,6 +39,7 @@ impl Broadcast {
                 return context.count_drop("invalid_bundle");
             }
         };
+        tracing::trace!(?link, distributor = ?self.distributor, sequence = bundle.sequence, "a bundle arrived");
         // A publisher that was restored from a memory snapshot repeats sequence numbers, and so reaches nobody.
         if let Some(neighbor) = self.neighbors.get_mut(&link)
             && neighbor.role == PeerRole::Publisher
