@@ -85,6 +85,12 @@ impl Ingest {
                 connection.endpoint.send(previous_link, &Message::SetPrimary(false));
                 if let Some(broadcast) = &mut broadcast {
                     broadcast.replace_ingest_link(&mut connection.endpoint, previous_link, link);
+                    // The standby's link has shown that it does not share the loss or the queue.
+                    if let Some(FailoverReason::Loss | FailoverReason::Delay) =
+                        connection.selector.take_failover_reason()
+                    {
+                        broadcast.discard_bottleneck();
+                    }
                 }
                 // A standby that reports falsely must not cause a move at each loss of a few pings.
                 if self.last_silence_report.take().is_some_and(|time| now.instant < time + SOURCE_TIMEOUT) {
@@ -139,7 +145,12 @@ impl Ingest {
             let is_limited = (is_media_late || broadcast.is_dropping_renditions()) && !fanout.has_hold();
             let standby = healthy_links.iter().find(|other| **other != link && is_limited);
             let links = standby.map(|standby| [link, *standby]);
-            if self.queue_comparison.detect_bottleneck(now.instant, links, &connection.endpoint) {
+            let standby = healthy_links.iter().find(|other| **other != link && !fanout.has_hold());
+            let has_narrowed = standby.is_some_and(|standby| {
+                let lacks_video = !is_complete && is_link_limited;
+                self.queue_comparison.detect_narrowing(now.instant, [link, *standby], lacks_video, &connection.endpoint)
+            });
+            if has_narrowed || self.queue_comparison.detect_bottleneck(now.instant, links, &connection.endpoint) {
                 broadcast.unsubscribe(link);
                 return connection.reject(now.instant, link, FailoverReason::Delay);
             }
@@ -224,7 +235,15 @@ impl Ingest {
                 Message::Join(join) => self.joins.handle_join(now, endpoint, link, join, broadcast),
                 Message::JoinBlocked { sent_count } => self.joins.handle_blocked_report(endpoint, link, sent_count),
                 // A standby reports that another relay has sent it invalid data, or that it has no parent.
-                Message::SourceLost => self.report_expiry = now.instant + REPORT_LIFETIME,
+                Message::SourceLost => {
+                    self.report_expiry = now.instant + REPORT_LIFETIME;
+                    broadcast.into_iter().for_each(|broadcast| broadcast.record_source_fault(link));
+                }
+                // Only a relay that has accepted the hello subscribes.
+                Message::Subscribe { .. } => {
+                    connection.report_progress(now.instant, link);
+                    return Some(ConnectionEvent::Message(link, message));
+                }
                 Message::ParentSilent { incarnation, start, next_generation } => {
                     if let Some(ingest_link) = self.link.filter(|_| now.instant >= self.next_silence_report) {
                         connection.selector.confirm_silence(now.instant, ingest_link);

@@ -383,7 +383,7 @@ impl ViewerNode {
         let has_new_key =
             self.receiver.key_cursor() != previous_cursor || self.receiver.get_newest_key() != previous_key;
         if !self.receiver.lacks_answer() && (lacked_answer || has_new_key) {
-            self.relay_monitor.record_key(link, &mut self.connection);
+            self.relay_monitor.record_key(now.instant, link, &mut self.connection);
             if previous_key.is_none() {
                 self.connection.selector.distributor = None;
                 self.connection.selector.restart_stall_timeout(now.instant, link);
@@ -397,7 +397,12 @@ impl ViewerNode {
                 // Any stall was the publisher's.
                 self.connection.selector.restart_stall_timeout(now.instant, link);
                 self.relay_monitor.reset(now.instant, &mut self.connection);
-                self.send_subscription(link);
+                self.connection
+                    .selector
+                    .active_links()
+                    .collect::<Vec<_>>()
+                    .into_iter()
+                    .for_each(|it| self.send_subscription(it));
                 return self.use_early_bundles(now);
             }
             Ok(Announcement::Current) => {}
@@ -436,6 +441,14 @@ impl ViewerNode {
 
     fn send_subscriptions(&mut self) {
         for link in self.connection.selector.active_links().collect::<Vec<_>>() {
+            self.send_subscription(link);
+            self.send_key_cursor(link);
+        }
+    }
+
+    /// Repeats the requests to each relay that answers pings but has failed, because it may have lost one or its answer.
+    fn repeat_requests(&mut self, now: Instant) {
+        for link in self.relay_monitor.poll_repeated_links(now, &self.connection.selector) {
             self.send_subscription(link);
             self.send_key_cursor(link);
         }
@@ -562,6 +575,7 @@ impl Node for ViewerNode {
             self.connection.selector.unfinished_incarnation = self.get_unfinished_incarnation();
             self.connection.advance_selector(now.instant);
             self.process_events(now);
+            self.repeat_requests(now.instant);
             self.follow_deferred_header(now);
             self.receiver.advance(now);
             self.advance_question(now);

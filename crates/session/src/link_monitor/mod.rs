@@ -33,7 +33,7 @@ const FALSE_CONFIRMED_SILENCE_PROBABILITY: f64 = 0.05;
 /// A reason for suspicion, and the start of the period in which there has been one.
 pub type Suspicion = Option<(FailoverReason, Instant)>;
 
-/// A period of deficient deliveries. It ends after `VIEWER_STALL_TIMEOUT` of complete ones.
+/// A period of deficient deliveries. It ends after `VIEWER_STALL_TIMEOUT` of complete ones, or later after a gap.
 #[derive(Clone, Copy)]
 struct Defect {
     reason: FailoverReason,
@@ -68,6 +68,8 @@ pub(crate) struct LinkMonitor {
     /// One for each direction, and one for their sum, which finds a loss in both directions twice as fast.
     losses: [LossDetector; 3],
     defect: Option<Defect>,
+    /// When the link last left out audio or data.
+    last_gap: Option<Instant>,
     last_source_fault: Option<Instant>,
     /// How much later than usual the newest stall counts, because the relay has many viewers.
     pub crowd_delay: Duration,
@@ -94,6 +96,7 @@ impl LinkMonitor {
             ping_delay: (Duration::ZERO, now),
             losses: Default::default(),
             defect: None,
+            last_gap: None,
             last_source_fault: None,
             crowd_delay: Duration::ZERO,
             is_resumption: false,
@@ -132,7 +135,9 @@ impl LinkMonitor {
     /// the link, and to heavy loss. An overflow of the own link has ended by then, and a trial would have prolonged it.
     pub fn is_lastingly_degraded(&self, now: Instant) -> bool {
         let is_lasting = |(_, since)| self.find_lasting_defect().is_some() || now >= since + SOURCE_TIMEOUT;
-        let awaits_keyframe = self.is_resumption && matches!(self.degradation, Some((FailoverReason::MissingLayer, _)));
+        let awaits_keyframe = self.is_resumption
+            && !self.is_defect_upstream()
+            && matches!(self.degradation, Some((FailoverReason::MissingLayer, _)));
         let start_duration = if awaits_keyframe { MAX_KEYFRAME_AGE + MAX_SEND_INTERVAL } else { TRIAL_DURATION };
         now >= self.activated_at + start_duration && self.degradation.is_some_and(is_lasting)
     }
@@ -178,7 +183,13 @@ impl LinkMonitor {
     }
 
     pub fn record_defect(&mut self, now: Instant, reason: FailoverReason) {
+        self.last_gap = self.last_gap.max((reason == FailoverReason::WithheldFrames).then_some(now));
         self.defect = Some(Defect { reason, start: self.defect.map_or(now, |defect| defect.start), latest: now });
+    }
+
+    /// Returns whether the link has left out audio or data so recently that the video may still be undecodable.
+    pub fn has_gap(&self, now: Instant) -> bool {
+        self.last_gap.is_some_and(|time| now < time + MAX_KEYFRAME_AGE)
     }
 
     pub fn is_defect_upstream(&self) -> bool {
@@ -281,7 +292,8 @@ impl LinkMonitor {
         self.status = status;
 
         let last_progress = if self.stall_timeout.is_some() { self.last_progress } else { now };
-        self.defect.take_if(|defect| last_progress >= defect.latest + VIEWER_STALL_TIMEOUT);
+        let has_gap = self.has_gap(last_progress);
+        self.defect.take_if(|defect| last_progress >= defect.latest + VIEWER_STALL_TIMEOUT && !has_gap);
         if let Some(Defect { reason: FailoverReason::MissingLayer, latest, .. }) = &mut self.defect
             && last_progress <= *latest
         {
@@ -294,6 +306,8 @@ impl LinkMonitor {
         let is_overdue = self.get_max_lag(&status).is_some_and(|max_lag| now >= last_progress + max_lag);
         if is_overdue && status.receive_loss > MAX_TOLERATED_LOSS {
             self.record_defect(now, FailoverReason::Lag);
+            // It has lasted for the whole timeout, and the next bundle may end it only briefly.
+            self.defect.iter_mut().for_each(|defect| defect.start = defect.start.min(now - SOURCE_TIMEOUT));
         }
         self.degradation = (self.has_heavy_loss().then_some(FailoverReason::Loss))
             .or((status.rtt > MAX_RTT).then_some(FailoverReason::Delay))
@@ -326,6 +340,16 @@ impl LinkMonitor {
         if self.failure.is_some() {
             return Some(reason);
         }
+        // A relay that repairs its source in time keeps its viewers, which the trial serves meanwhile.
+        let repair_end =
+            self.defect.filter(|_| self.is_defect_upstream()).map(|defect| defect.start + MAX_RESUME_DURATION);
+        let verdict_time = trial_end.max(repair_end.unwrap_or_default());
+        // A narrow own link costs the trial its video, but causes no gap in the audio.
+        let is_audio_whole =
+            !other.has_gap(now) && matches!(other.degradation, None | Some((FailoverReason::MissingLayer, _)));
+        if self.last_gap >= Some(verdict_time) && is_audio_whole {
+            return Some(FailoverReason::WithheldFrames);
+        }
         if other.degradation.is_some() {
             return None;
         }
@@ -348,11 +372,8 @@ impl LinkMonitor {
             _ => {}
         }
         let defect = self.find_lasting_defect()?;
-        // A relay that repairs its source in time keeps its viewers, which the trial serves meanwhile.
-        let repair_end = defect.start + if self.is_defect_upstream() { MAX_RESUME_DURATION } else { Duration::ZERO };
         // A policer, or a link that is almost wide enough, carries a trial for a second.
-        (defect.latest >= trial_end.max(repair_end).max(other.activated_at + TRIAL_DURATION * 2))
-            .then_some(defect.reason)
+        (defect.latest >= verdict_time.max(other.activated_at + TRIAL_DURATION * 2)).then_some(defect.reason)
     }
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use blindrelay_proto::Instant;
-use blindrelay_proto::timeouts::{MAX_ROUND_TRIP, MAX_SEND_INTERVAL};
+use blindrelay_proto::timeouts::{MAX_ROUND_TRIP, MAX_SEND_INTERVAL, SOURCE_TIMEOUT};
 use blindrelay_transport::{Endpoint, Event, LinkId};
 
 use super::candidates::{Candidate, Response};
@@ -71,6 +71,8 @@ struct Score {
     is_draining: bool,
     is_distrusted: bool,
     supply: Supply,
+    /// Whether an existing link to the relay answers pings, but has failed.
+    is_stalling: bool,
     shares_fault: bool,
     rank: usize,
     is_full: bool,
@@ -131,12 +133,14 @@ impl RelaySelector {
             let is_pending = |attempt: &&Attempt| attempt.answered_at.is_none();
             let awaits_neighbor = self.is_remote(score.rank)
                 && self.open_attempts().filter(is_pending).any(|it| it.rank == 0 && !self.is_overdue(now, it));
-            let is_poor = score.is_draining || score.is_distrusted || score.supply != Supply::Complete || score.is_full;
+            let is_doubtful = score.is_draining || score.is_distrusted || score.is_stalling;
+            let is_poor = is_doubtful || score.supply != Supply::Complete || score.is_full;
             let first_answer = self.open_attempts().filter_map(|attempt| attempt.answered_at).min()?;
             let window_end = first_answer + if is_poor || awaits_neighbor { ROUND_INTERVAL * 3 } else { ANSWER_WINDOW };
             let is_waiting = now < window_end && self.open_attempts().any(|attempt| is_pending(&attempt));
             return Some(if is_waiting { window_end } else { self.advance_answer(now, index, goal, endpoint) });
         }
+        self.restart_stalled_search(now);
         if now >= self.search.next_round {
             self.start_round(now, goal, missing_count, endpoint);
         }
@@ -171,7 +175,7 @@ impl RelaySelector {
         }
         let attempt = &self.attempts[index];
         let (answered_at, load) = (attempt.answered_at, attempt.get_load(endpoint));
-        let is_unsuitable = answered_at.is_some() && !self.is_suitable(attempt, goal, endpoint);
+        let is_unsuitable = answered_at.is_some() && !self.is_suitable(now, attempt, goal, endpoint);
         let mut is_expired = now >= answered_at.unwrap_or(attempt.started_at) + ATTEMPT_TIMEOUT;
         if is_unsuitable && self.is_viewer() {
             let poll_interval = Duration::from_millis(attempt.greeting.poll_interval_ms.into());
@@ -183,7 +187,19 @@ impl RelaySelector {
             let is_congested =
                 answered_at.unwrap_or(now) >= attempt.started_at + MAX_RTT.max(self.get_base_rtt() + MAX_SEND_INTERVAL);
             is_expired |= is_congested;
-            if is_congested || attempt.greeting.supply == Supply::Stalled {
+            if answered_at.is_some() && !is_congested {
+                self.search.last_remote_success = self.search.last_remote_success.max(attempt.started_at);
+            }
+            // The path has no queue if a handshake that started no earlier has had its answer, or if the whole stream
+            // passes it and only keys or replies are missing.
+            let is_streaming = |ActiveLink { monitor, .. }: &ActiveLink| {
+                monitor.declared_failure.is_some()
+                    && !monitor.has_defect()
+                    && now < monitor.last_progress + SOURCE_TIMEOUT
+            };
+            let is_refuted = self.search.last_remote_success >= attempt.started_at
+                || (answered_at.is_none() && self.selected_links().any(is_streaming));
+            if if is_congested { !is_refuted } else { attempt.greeting.supply == Supply::Stalled } {
                 self.record_remote_result(now, is_congested);
             }
         }
@@ -201,7 +217,7 @@ impl RelaySelector {
     }
 
     /// Returns whether the answered `attempt` may meet `goal`, judged by its handshake alone.
-    fn is_suitable(&self, attempt: &Attempt, goal: Goal, endpoint: &Endpoint) -> bool {
+    fn is_suitable(&self, now: Instant, attempt: &Attempt, goal: Goal, endpoint: &Endpoint) -> bool {
         let Some(status) = endpoint.get_status(attempt.link) else { return false };
         let (supply, load) = (attempt.greeting.supply, status.peer_load);
         match goal {
@@ -221,7 +237,11 @@ impl RelaySelector {
                 degradation => degradation.is_some() && load < FULL_LOAD,
             }),
             Goal::Redirect { target, max_load } => attempt.candidate.contact.key == target && load < max_load,
-            Goal::Preference { .. } => !self.is_viewer() || load < HIGH_LOAD,
+            // The attempt may be left over from a replacement.
+            Goal::Preference { .. } => {
+                !self.is_viewer()
+                    || (load < HIGH_LOAD && !self.candidates.get_history(&attempt.candidate.contact).is_suspect(now))
+            }
         }
     }
 
@@ -236,6 +256,10 @@ impl RelaySelector {
             is_draining: attempt.get_load(endpoint) == DRAINING_LOAD,
             is_distrusted: self.is_viewer()
                 && self.candidates.get_history(&attempt.candidate.contact).is_distrusted(now),
+            is_stalling: self
+                .links
+                .iter()
+                .any(|it| it.key() == attempt.candidate.contact.key && it.monitor.is_stalled()),
             supply: attempt.greeting.supply,
             shares_fault: self.shares_fault(&attempt.candidate),
             rank: attempt.rank,

@@ -254,6 +254,11 @@ impl RelaySelector {
         self.find_link(link).is_some_and(|link| link.monitor.is_silent())
     }
 
+    /// Returns whether the relay of the activated `link` answers pings, but has failed otherwise.
+    pub fn is_stalled(&self, link: LinkId) -> bool {
+        self.find_link(link).is_some_and(|link| link.monitor.is_stalled())
+    }
+
     /// Returns when the relay of the activated `link` has left a ping unanswered, unless a packet arrives. A silence takes more.
     pub fn get_answer_deadline(&self, link: LinkId, endpoint: &Endpoint) -> Option<Instant> {
         Some(self.find_link(link)?.monitor.get_answer_deadline(&endpoint.get_status(link)?))

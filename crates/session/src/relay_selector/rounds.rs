@@ -37,6 +37,10 @@ pub(super) struct Search {
     pub next_round: Instant,
     /// When a relay last answered a handshake.
     pub last_answer: Instant,
+    /// The start of the latest handshake that a remote relay answered in time.
+    pub last_remote_success: Instant,
+    /// Whether a round was timed for a relay that answers pings, but delivers nothing.
+    is_stalled: bool,
     /// Whether a stalled relay has asked for fewer handshakes than the rounds start.
     is_throttled: bool,
     budget: RateLimit,
@@ -45,7 +49,7 @@ pub(super) struct Search {
 impl Search {
     pub fn restart(&mut self, now: Instant, goal: Option<Goal>) {
         (self.goal, self.start, self.next_round, self.round_count, self.attempt_count) = (goal, now, now, 0, 0);
-        self.is_throttled = false;
+        (self.is_throttled, self.is_stalled) = (false, false);
     }
 
     /// Follows the `poll_interval` in the answer to a handshake of `started_at`. The next round asks another zone, which
@@ -101,11 +105,18 @@ impl RelaySelector {
         // A local relay that is busy with the handshakes of a crowd gets more time.
         let is_awaited = |attempt: &Attempt| {
             let is_busy = endpoint.is_responder_busy(attempt.link) && now < attempt.started_at + TRIAL_DURATION * 2;
+            // One that has already failed in this search has had its time.
+            let is_new = self.links.iter().all(|link| link.key() != attempt.candidate.contact.key)
+                && self.candidates.get_history(&attempt.candidate.contact).last_failure <= self.search.start;
             attempt.rank == 0
-                && (is_busy || (!self.is_overdue(now, attempt) && self.search.attempt_count < BURST_COUNT))
+                && (is_busy || (is_new && !self.is_overdue(now, attempt) && self.search.attempt_count < BURST_COUNT))
         };
-        let is_path_free = self.remote_backoff.is_due(now) && self.open_attempts().all(|attempt| attempt.rank == 0);
-        self.open_attempts().filter(|attempt| attempt.rank > 0).count() < self.get_remote_attempt_limit(now)
+        let remote_count = self.open_attempts().filter(|attempt| attempt.rank > 0).count();
+        // Until the path has seemed congested, the likelier cause of a missing answer is that relay.
+        let is_urgent = matches!(self.search.goal, Some(Goal::Replacement | Goal::Comparison));
+        let race_count = 1 + usize::from(is_urgent && !self.remote_backoff.has_paused());
+        let is_path_free = self.remote_backoff.is_due(now) && remote_count < race_count;
+        remote_count < self.get_remote_attempt_limit(now)
             && (self.redirect.is_some() || !self.selected_links().any(|link| link.rank == 0 && link.is_sound()))
             && !self.open_attempts().any(is_awaited)
             && (is_path_free || !self.has_local_link())
@@ -135,8 +146,13 @@ impl RelaySelector {
                 Goal::Spare => self.is_spare_candidate(now, entry),
                 _ => true,
             };
-            // If the last working relay is about to leave or serves badly, an absent one may have restarted.
-            let is_urgent = !has_working_link || (!has_sound_link && history.last_response == Response::Absence);
+            // If the last working relay is about to leave or serves badly, another may have restarted or recovered.
+            let may_serve = match history.last_response {
+                Response::Absence => true,
+                Response::Greeting => goal == Goal::Replacement,
+                Response::Overload => false,
+            };
+            let is_urgent = !has_working_link || (!has_sound_link && may_serve);
             goal.accepts_rank(*rank)
                 && is_target
                 && now >= history.retry_after_end
@@ -187,7 +203,10 @@ impl RelaySelector {
         let retry_policy = if self.refusals.is_waiting(now, self.candidates.relay_count) {
             self.refusals.schedule_attempt(now, link, self.candidates.relay_count);
             RetryPolicy::Minimal
-        } else if is_poll || self.refusals.has_recent_refusal(now) || self.count_open_attempts() >= BURST_COUNT {
+        } else if (is_poll && (self.search.is_throttled || self.is_remote(rank)))
+            || self.refusals.has_recent_refusal(now)
+            || self.count_open_attempts() >= BURST_COUNT
+        {
             RetryPolicy::SingleCopy
         } else if is_cut_off && self.is_viewer() {
             RetryPolicy::LongInterval
@@ -242,8 +261,20 @@ impl RelaySelector {
         }
     }
 
+    /// Restarts a search that has slowed down for a stall, once the relay has long been silent too. A lossy link's
+    /// brief silences do not count, because a whole audience waits for an absent publisher.
+    pub(super) fn restart_stalled_search(&mut self, now: Instant) {
+        let is_dead = |ActiveLink { monitor, .. }: &ActiveLink| {
+            monitor.is_silent() && now >= monitor.status.last_received + VIEWER_STALL_TIMEOUT
+        };
+        if self.search.is_stalled && self.selected_links().all(is_dead) {
+            self.search.restart(now, self.search.goal);
+        }
+    }
+
     pub(super) fn start_round(&mut self, now: Instant, goal: Goal, missing_count: usize, endpoint: &mut Endpoint) {
         let is_stalled = goal == Goal::Replacement && self.selected_links().any(|link| link.monitor.is_stalled());
+        self.search.is_stalled |= is_stalled;
         let is_interrupted =
             is_stalled && self.is_viewer() && self.selected_links().any(|link| link.monitor.is_proven());
         let min_interval = match self.is_viewer() {
@@ -252,9 +283,9 @@ impl RelaySelector {
             false => ROUND_INTERVAL * 2,
         };
         let max_interval = match goal {
-            Goal::Comparison => MAX_ROUND_INTERVAL,
+            Goal::Comparison if !self.is_defect_upstream() => MAX_ROUND_INTERVAL,
             // A viewer must play within P5's bound of the stream's start, after the polled relay has got it and three round trips.
-            _ if is_stalled && self.is_viewer() => {
+            _ if (is_stalled && self.is_viewer()) || goal == Goal::Comparison => {
                 (MAX_RESUME_DURATION - VIEWER_STALL_TIMEOUT).saturating_sub(self.get_base_rtt() * 3).max(TRIAL_DURATION)
             }
             _ if is_stalled => TRIAL_DURATION,

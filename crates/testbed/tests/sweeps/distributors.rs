@@ -329,9 +329,8 @@ fn frames_get_their_key_after_a_short_roster_outage_during_a_failover() {
     assert_keys_outlast_a_roster_outage_during_a_failover(7);
 }
 
-/// A known issue: the frames are stale before any distributor can admit their viewers.
+/// The frames would be stale before any distributor can admit their viewers, so the publisher must not seal them.
 #[test]
-#[should_panic(expected = "frames lacked their key")]
 fn frames_get_their_key_after_a_long_roster_outage_during_a_failover() {
     assert_keys_outlast_a_roster_outage_during_a_failover(13);
 }

@@ -8,6 +8,7 @@ mod failover;
 mod known_miss;
 mod load;
 mod narrow_links;
+mod outages;
 mod questions;
 mod renditions;
 mod scenarios;

@@ -1,0 +1,45 @@
+//! Waits that the random schedules have shown, each reduced to its cause. The scenarios are in `outages/`.
+
+use blindrelay_testbed::sim::FaultConfig;
+
+use crate::assert_sweep_passes;
+
+#[test]
+fn viewer_passes_a_remote_relay_that_it_cannot_reach() {
+    assert_sweep_passes(include_str!("outages/blocked-remote-relay.toml"), &FaultConfig::default());
+}
+
+#[test]
+fn viewer_leaves_its_zone_without_awaiting_its_silent_relay_again() {
+    assert_sweep_passes(include_str!("outages/dead-zone-behind-queue.toml"), &FaultConfig::default());
+}
+
+#[test]
+fn standby_with_invalid_data_gets_its_copy_although_the_uplink_is_congested() {
+    assert_sweep_passes(include_str!("outages/forging-ingest-relay.toml"), &FaultConfig::default());
+}
+
+#[test]
+fn standby_replaces_a_publisher_without_a_relay_in_time() {
+    assert_sweep_passes(include_str!("outages/isolated-publisher.toml"), &FaultConfig::default());
+}
+
+#[test]
+fn replies_to_a_small_audience_outlast_runs_of_losses() {
+    assert_sweep_passes(include_str!("outages/lossy-readmission.toml"), &FaultConfig::default());
+}
+
+#[test]
+fn viewer_leaves_a_lossy_relay_whose_bundles_trickle() {
+    assert_sweep_passes(include_str!("outages/lossy-relay.toml"), &FaultConfig::default());
+}
+
+#[test]
+fn publisher_needs_no_probe_after_leaving_a_relay_that_has_narrowed() {
+    assert_sweep_passes(include_str!("outages/narrowing-ingest-relay.toml"), &FaultConfig::default());
+}
+
+#[test]
+fn small_audience_leaves_a_relay_that_withholds_its_readmission() {
+    assert_sweep_passes(include_str!("outages/withheld-readmission.toml"), &FaultConfig::default());
+}
