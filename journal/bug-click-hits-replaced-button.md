@@ -20,7 +20,7 @@ all states, notices follow the controls, and the green and the red button each h
 The area now has a fixed height, and turning a device on is guarded too. Scroll anchoring and a label that lost a line also moved Hang up, by up to 18 px.
 
 A later one clicked "Mute" or "Turn off camera" 0.3 s after the source had hung up, which turned that device on for the next source. A toggle had one meaning for good.
-It now gets a new one when its device goes off without a click on it, and a late "Mute" holds for the next call.
+It now gets a new one when its device goes off without a click on it, and a late "Mute" holds for the next call. A file's "Save" replaced its "Cancel" without a guard, and now has one.
 
 **Cost.** A waiting source can be declined only 1.5 s after the previous call has ended.
 

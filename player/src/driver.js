@@ -10,6 +10,8 @@ import { connector, openTunnel } from "./tunnels.js";
 const TICK_INTERVAL_MS = 25;
 /** The datagrams of one burst are processed before the client answers. */
 const BURST_DELAY_MS = 1;
+/** A longer gap between two ticks is a suspension of the device, whose user may have left meanwhile. */
+const MAX_TICK_GAP_MS = 30_000;
 /** In these states no known relay is usable, so the site may list other relays or certificates. */
 export const STATES_WITHOUT_RELAY = ["reconnecting", "unreachable", "relays-full", "relays-refuse", "incompatible"];
 export const MANIFEST_REFRESH_INTERVAL_MS = 8000;
@@ -31,6 +33,10 @@ export const HAS_WEB_TRANSPORT = typeof WebTransport === "function";
 export class Driver {
   /** Without ticks, only the client's own timers run. */
   hasTicks = true;
+  /** Is called after a suspension, before the client sends anything. */
+  onSuspension = () => {};
+  /** The Unix time of the last turn that had ticks. A monotonic clock may stop during a suspension. */
+  #tickTime = Infinity;
   /** @type {Client | undefined} */
   #client;
   /** @type {Map<number, Tunnel>} */
@@ -74,6 +80,10 @@ export class Driver {
     if (!client) {
       return;
     }
+    const turnTime = Date.now();
+    if (turnTime > this.#tickTime + MAX_TICK_GAP_MS) {
+      this.onSuspension();
+    }
     connector.advance();
     const timeoutMs = client.advance() ?? Infinity;
     /** @type {Event[]} */
@@ -89,6 +99,7 @@ export class Driver {
       connector.recordFrame();
     }
     this.#handleEvents(events);
+    this.#tickTime = this.hasTicks ? turnTime : Infinity;
     this.scheduleTurn(this.hasTicks ? Math.min(timeoutMs, TICK_INTERVAL_MS) : timeoutMs);
   }
 

@@ -192,3 +192,20 @@ test("a click on Mute or Turn off camera just after the source has hung up turns
   const labels = await desk.page.locator("#microphone-label, #camera-label").allInnerTexts();
   assert.deepEqual(labels, ["Unmute", "Turn on camera"]);
 });
+
+test("a click on a file's Cancel does not save the file that has just arrived", async (context) => {
+  const cluster = await startCallCluster(context, 1);
+  const desk = (await CallPage.openDesk(browser, cluster)).closeAfter(context);
+  const ada = (await CallPage.open(browser, await desk.createLink("Ada"))).closeAfter(context);
+  await ada.connectCall(desk, "Ada");
+  await ada.page.setInputFiles("#attachment", { name: "memo", mimeType: "text/plain", buffer: Buffer.alloc(1 << 20) });
+  await desk.page.getByRole("button", { name: "Receive" }).waitFor();
+  const resumeClock = await freezeClock(desk);
+  await desk.pressButton("Receive");
+  const { x = 0, y = 0 } = (await desk.page.getByRole("link", { name: "Save" }).boundingBox()) ?? {};
+  await desk.page.evaluate(() => addEventListener("click", (event) => Object.assign(window, { lastClick: event })));
+  await desk.page.mouse.click(x + 10, y + 10);
+  assert.deepEqual(await desk.page.evaluate("[lastClick.target.text, lastClick.defaultPrevented]"), ["Save", true]);
+  await resumeClock();
+  await desk.saveFile("memo");
+});

@@ -268,3 +268,14 @@ test("a desk outlasts invalid timestamps, and keeps the received files if its wo
   assert.equal(String(await desk.saveFile("memo.txt")), "memo.txt");
   desk.errors = desk.errors.filter((text) => !text.includes("injected failure"));
 });
+
+test("a source whose device wakes has hung up, and closed its devices", async (context) => {
+  const { desk, source } = await openParties(context);
+  await source.pressButton("Turn on camera");
+  await source.connectCall(desk, "Ada");
+  await source.simulateSuspension();
+  await source.waitForState("suspended", "The call has ended");
+  assert.equal(await source.page.isVisible("#preview"), false);
+  await desk.waitForState("waiting", "Ready for calls");
+  await source.connectCall(desk, "Ada", "Call again");
+});

@@ -229,6 +229,14 @@ export class CallPage extends PlayerPage {
     );
   }
 
+  /** Advances the worker's wall clock by a minute, as a suspension of the device does. */
+  async simulateSuspension() {
+    await this.page.workers()[0]?.evaluate(() => {
+      const { now } = Date;
+      Date.now = () => now() + 60_000;
+    });
+  }
+
   /** @param {string} name Saves a screenshot under this name if SCREENSHOT_DIRECTORY is set. */
   async saveScreenshot(name) {
     if (process.env.SCREENSHOT_DIRECTORY) {

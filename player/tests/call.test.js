@@ -6,6 +6,7 @@ import { randomBytes } from "node:crypto";
 import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 
 import {
@@ -253,3 +254,27 @@ for (const lossPercent of [15, 100]) {
     await source.waitForText("#connection", lossPercent < 100 ? "over UDP" : "over TCP");
   });
 }
+
+test("expected failure: at 20% loss, a distant call's video resumes within 3 s of a restart of all relays", async (context) => {
+  const [cluster, path] = [new Cluster(), Object.assign(new ImpairedPath(), { oneWayDelayMs: 200 })];
+  context.after(() => cluster.stop());
+  await path.startCluster(cluster, 2);
+  await cluster.startCallSites();
+  const desk = (await CallPage.openDesk(reporterBrowser, cluster)).closeAfter(context);
+  const source = (await CallPage.open(sourceBrowser, await desk.createLink("Ada"))).closeAfter(context);
+  await source.pressButton("Turn on camera");
+  await source.connectCall(desk, "Ada");
+  await desk.waitForColors(SOURCE.colors);
+  path.lossPercent = 20;
+  const getPictureCount = async () => (await desk.getCallStatistics()).receivedPictureCount;
+  let isLate = false;
+  for (let index = 0; index < 10 && !isLate; index++) {
+    await Promise.all(cluster.relays.map((relay) => relay.process?.stopProcess()));
+    await sleep(1000);
+    const previousCount = await getPictureCount();
+    await Promise.all(cluster.relays.map((relay) => cluster.startRelay(Object.assign(relay, { process: undefined }))));
+    await sleep(MAX_RESUME_DURATION_MS);
+    isLate = (await getPictureCount()) === previousCount;
+  }
+  assert.ok(isLate, "the bug no longer shows");
+});

@@ -6,11 +6,12 @@ import { test } from "node:test";
 import { CALL_PROFILE, PictureEncoder } from "../src/media/video-encoder.js";
 
 /**
- * Encodes 50 pictures with an H.264 encoder that holds `lookaheadCount`. Returns each output's timestamp and codec.
+ * Encodes 50 pictures with an H.264 encoder that holds `lookaheadCount`. Returns each output's timestamp, codec and frame rate.
  * @param {number} lookaheadCount
  * @param {boolean} isVp8Permitted
+ * @param {"camera" | "screen"} content
  */
-function listOutputs(lookaheadCount, isVp8Permitted) {
+function listOutputs(lookaheadCount, isVp8Permitted, content = "camera") {
   class FakeEncoder {
     encodeQueueSize = 0;
     codec = "";
@@ -31,12 +32,14 @@ function listOutputs(lookaheadCount, isVp8Permitted) {
     return { ...timing, close() {} };
   };
   Object.assign(globalThis, { VideoEncoder: FakeEncoder, VideoFrame: FakeFrame });
-  /** @type {[number, boolean][]} */
+  /** @type {[number, boolean, number][]} */
   const outputs = [];
+  /** @type {PictureEncoder} */
   const encoder = new PictureEncoder(
-    "camera",
+    content,
     CALL_PROFILE,
-    (timestampUs, _isKeyframe, _picture, isVp8) => outputs.push([timestampUs, isVp8]),
+    (timestampUs, _isKeyframe, _picture, isVp8) =>
+      void outputs.push([timestampUs, isVp8, Number(encoder.config?.framerate)]),
     assert.fail,
   );
   encoder.requestVp8 = () => isVp8Permitted;
@@ -47,7 +50,15 @@ function listOutputs(lookaheadCount, isVp8Permitted) {
 }
 
 test("only an encoder that looks ahead changes to VP8, and only with the receiver's permission", () => {
-  assert.deepEqual(listOutputs(40, true).at(-1), [49_000, true]);
-  assert.deepEqual(listOutputs(40, false).at(-1), [9000, false]);
-  assert.deepEqual(listOutputs(2, true).at(-1), [47_000, false]);
+  assert.deepEqual(listOutputs(40, true).at(-1), [49_000, true, 15]);
+  assert.deepEqual(listOutputs(40, false).at(-1), [9000, false, 15]);
+  assert.deepEqual(listOutputs(2, true).at(-1), [47_000, false, 15]);
+});
+
+test("a screen gets 30 pictures a second only from an H.264 encoder that looks ahead", () => {
+  const outputs = [listOutputs(40, false, "screen"), listOutputs(40, true, "screen"), listOutputs(2, false, "screen")];
+  assert.deepEqual(
+    outputs.map((list) => list.at(-1)?.[2]),
+    [30, 3, 3],
+  );
 });

@@ -204,3 +204,26 @@ test("a late permission for the microphone starts only a broadcast that is still
     await (expectedState === "announced" && studio.pressButton("Cancel"));
   }
 });
+
+test("a studio is off air after its device has slept, and after an hour at its passphrase form", async (context) => {
+  const cluster = await startStudioCluster(context);
+  const studio = (await StudioPage.openStudio(browser, cluster)).closeAfter(context);
+  const player = await openPlayer(context, browser, await cluster.createLink("ada"));
+  await studio.page.fill("#title", "News");
+  await studio.goLive();
+  await player.waitForProgress();
+  await studio.simulateSuspension();
+  await studio.waitForState("suspended", "Off air, since this device was asleep");
+  await player.waitForState("broadcast-ended", "The broadcast has ended");
+  await studio.goLive();
+  await player.waitForProgress();
+  await player.waitForText("#title", "News");
+
+  await studio.reloadPage();
+  await studio.page.evaluate(() => {
+    const { now } = Date;
+    Date.now = () => now() + 3_600_000;
+  });
+  await studio.pressButton("Go live again");
+  await studio.waitForState("ready", "Off air");
+});

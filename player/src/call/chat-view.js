@@ -11,7 +11,7 @@ import { runUnlessLeaving } from "./leaving.js";
 /** Beyond this, the oldest texts go, so that a flood cannot exhaust the page. */
 const MAX_TEXT_COUNT = 2000;
 /** Firefox opens a download with such a name in a tab, whatever its type. */
-const FIREFOX_OPENED_NAME = /\.(pdf|webp|avif|jxl)[\s.]*$/i;
+const FIREFOX_OPENED_NAME = /\.(pdf|webp|avif|jxl)[\s.\p{Cf}]*$/iu;
 const FAILURE_TEXTS = {
   cancelled: "Cancelled",
   "peer-cancelled": "Declined or cancelled by the other side",
@@ -179,11 +179,12 @@ export class ChatView {
       this.#replaceButtons(buttons);
     });
     removeButton.dataset.meaning = href;
-    link.onclick = () => {
+    link.dataset.meaning = `Save ${href}`;
+    guardButton(link, () => {
       removeButton.hidden = false;
       status.replaceChildren("Received and verified. Once it is in your downloads, remove it here.");
       status.append(suffix && ` Its name ends in “${suffix}”, so that Firefox does not open it.`);
-    };
+    });
     status.replaceChildren("Received and verified. It is gone with this page unless you save it.");
     this.#replaceButtons(buttons, link, removeButton);
   }

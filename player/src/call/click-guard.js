@@ -41,6 +41,9 @@ export function guardButton(button, action, isExempt = () => false) {
     updateGuards();
     if (isExempt() || !(isRepeatedClick(event) || button.ariaDisabled)) {
       action();
+    } else {
+      // A link would still be followed.
+      event.preventDefault();
     }
   };
   return button;

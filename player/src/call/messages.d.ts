@@ -36,6 +36,8 @@ export type PartyEvent =
   | { type: "incoming"; invite: string; callIndex: number }
   /** From a source's worker. The events after it belong to the page's attempt `dialIndex`. */
   | { type: "dial"; dialIndex: number }
+  /** The device was suspended, and the worker has stopped its call or its program. */
+  | { type: "suspension" }
   | { type: "busyCaller"; invite: string }
   /** From a studio to its guest, who answers with the timestamp from which its media may be broadcast. */
   | { type: "airState"; request: number; isOnAir: boolean }

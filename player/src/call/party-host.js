@@ -93,6 +93,15 @@ export class PartyHost {
     );
   }
 
+  /** Makes a caller give up after a suspension, instead of dialing again with its devices open. */
+  stopAfterSuspension() {
+    this.#driver.onSuspension = () => {
+      this.#stopMedia();
+      this.#party?.stop();
+      postEvents([{ type: "suspension" }]);
+    };
+  }
+
   /** @param {CallParty} party It replaces one whose call has ended. */
   setParty(party) {
     this.#stopMedia();
@@ -191,6 +200,7 @@ export class PartyHost {
     } else if (name === "connected" && !this.#uplink && this.#party && this.#capturePort) {
       this.#startMedia(this.#party, this.#capturePort);
     }
+    this.#uplink?.setInterrupted(name !== "connected");
     if (this.playsRing && name === "ringing") {
       this.#playoutPort?.postMessage({ ringSamples: synthesizeTone("ring") });
     }

@@ -7,6 +7,9 @@ import { MicrophoneEncoder } from "./audio-encoder.js";
 
 /** The rate of all media until the link has stated one. */
 const INITIAL_BITRATE = 250_000;
+/** After an interruption, a tunnel has one session at first, which carries little under loss. It opens the others in this time. */
+const RESUMPTION_DURATION_MS = 4000;
+const MAX_RESUMPTION_BITRATE = 150_000;
 
 /**
  * @typedef {Pick<PictureEncoder, "pictureIntervalMs" | "isBusy" | "setBitrate" | "requestKeyframe" | "close">
@@ -28,6 +31,9 @@ export class Uplink {
   #video;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #timer;
+  #maxBitrate = Infinity;
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  #resumptionTimer;
   #isPictureRequested = false;
   #pictureTimestampUs = -Infinity;
   #audio;
@@ -45,7 +51,21 @@ export class Uplink {
   /** @param {number} bitrate Of all tracks together. */
   setBitrate(bitrate) {
     this.#bitrate = bitrate;
-    this.#video?.setBitrate(bitrate - this.#audio.bitrate);
+    this.#video?.setBitrate(Math.min(bitrate, this.#maxBitrate) - this.#audio.bitrate);
+  }
+
+  /** @param {boolean} isInterrupted The video resumes at a low rate, because the link's last one was that of other sessions. */
+  setInterrupted(isInterrupted) {
+    const limitBitrate = (/** @type {number} */ maxBitrate) => {
+      this.#maxBitrate = maxBitrate;
+      this.setBitrate(this.#bitrate);
+    };
+    clearTimeout(this.#resumptionTimer);
+    if (isInterrupted) {
+      limitBitrate(MAX_RESUMPTION_BITRATE);
+    } else {
+      this.#resumptionTimer = setTimeout(limitBitrate, RESUMPTION_DURATION_MS, Infinity);
+    }
   }
 
   /** @param {number} bitrate */

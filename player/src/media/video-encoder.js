@@ -15,6 +15,8 @@ const MIN_INCREASE_RATIO = 1.2;
 const MAX_QUEUED_COUNT = 2;
 /** An encoder that has taken this many pictures without an output looks ahead, as Firefox's on Linux does by 40. */
 const MIN_LOOKAHEAD_COUNT = 8;
+/** Such an encoder delays by a number of pictures, so a screen gets this many a second. Unchanged ones cost few bits. */
+const LOOKAHEAD_FRAMERATE = 30;
 /**
  * Firefox starts each VP8 configuration with a keyframe, so the bitrate has few steps. Under loss its sessions carry
  * little more than the last.
@@ -201,6 +203,9 @@ export class PictureEncoder {
       frame.displayHeight,
       this.#keyframeBitsPerPixel,
     );
+    if (this.#hasLookahead && !isVp8 && this.#content === "screen") {
+      config.framerate = LOOKAHEAD_FRAMERATE;
+    }
     config.codec = isVp8 ? "vp8" : CODEC;
     if (this.config && config.codec !== this.config.codec) {
       // This discards the pictures that the previous encoder holds.

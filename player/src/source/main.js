@@ -59,6 +59,12 @@ function endCall(name) {
   showState(name);
 }
 
+/** @param {string} name */
+function stopCall(name) {
+  worker.callMethod("stop");
+  endCall(name);
+}
+
 /**
  * Ends the call and the conversation of the previous link, unless the user objects to losing them.
  * @param {string} text
@@ -82,8 +88,7 @@ async function openLink(text) {
     return;
   }
   const currentLinkIndex = ++linkIndex;
-  worker.callMethod("stop");
-  endCall("loading");
+  stopCall("loading");
   if (!isSameInvite) {
     [invite, firstDialIndex] = [text, dialIndex + 1];
     panel.chat.discardMessages();
@@ -136,6 +141,8 @@ function handleEvent(event) {
   if (event.type === "dial") {
     eventDialIndex = event.dialIndex;
     panel.chat.failPendingItems();
+  } else if (event.type === "suspension") {
+    return isActive && stopCall("suspended");
   } else if ("id" in event) {
     // The last messages of a call may follow its end.
     return eventDialIndex >= firstDialIndex && panel.handleEvent(event);
@@ -173,10 +180,7 @@ panel.onConnect = async () => {
   panel.devices.setInCall(true);
   showState(isQueued ? "queued" : "connecting");
 };
-panel.onHangUp = () => {
-  worker.callMethod("stop");
-  endCall("hung-up");
-};
+panel.onHangUp = () => stopCall("hung-up");
 getElement("invite-form", HTMLFormElement).onsubmit = (event) => {
   event.preventDefault();
   const field = getElement("invite", HTMLInputElement);

@@ -23,6 +23,7 @@ const STATE_TEXTS = {
   declined: ["The reporter cannot take your call", "They have declined it. You can try again later."],
   unanswered: ["The reporter did not answer", "They can see that you called."],
   lost: ["The call was cut off", "Check your internet connection."],
+  suspended: ["The call has ended", "This device was asleep, so the page did not call again by itself."],
   revoked: ["The reporter has withdrawn this link", ASK_FOR_LINK],
   "unknown-invite": [
     "The reporter’s device does not accept this link",
@@ -70,7 +71,7 @@ export function describeState(name, isGuest, hasOpenDevice) {
 export const CONNECT_LABELS = new Map([
   ["ready", "Call"],
   ["busy", "Wait on the line"],
-  ...["hung-up", "declined", "unanswered", "lost", "refused-input", "unknown-invite"].map(
+  ...["hung-up", "declined", "unanswered", "lost", "suspended", "refused-input", "unknown-invite"].map(
     (name) => /** @type {const} */ ([name, "Call again"]),
   ),
 ]);

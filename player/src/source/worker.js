@@ -7,6 +7,7 @@ import { fetchFile, fetchManifest } from "../site.js";
 import loadModule, { checkInvite, dialInvite } from "./module.js";
 
 const host = new PartyHost();
+host.stopAfterSuspension();
 const loading = fetchFile("source/module_bg.wasm").then((bytes) => loadModule({ module_or_path: bytes }));
 let manifest = "";
 

@@ -77,6 +77,10 @@ export class BroadcastHost {
   /** @param {AirGate} gate */
   constructor(gate) {
     this.#gate = gate;
+    this.#driver.onSuspension = () => {
+      this.#setHasProgram(false);
+      postEvents([{ type: "suspension" }]);
+    };
     followManifest(
       () => this.#state.name,
       (manifest) => this.runCommand((publisher) => publisher.mergeManifest(manifest)),

@@ -127,6 +127,13 @@ export class BroadcastView {
     this.showState(name === "standby" ? "starting" : name);
   }
 
+  /** Keeps a device that wakes from going on air by itself. */
+  handleSuspension() {
+    if (this.mode === "live") {
+      this.#endBroadcast("suspended");
+    }
+  }
+
   /** Call it once a second during a broadcast. */
   updateDuration() {
     if (this.mode !== "idle") {
@@ -197,12 +204,11 @@ export class BroadcastView {
     this.showState();
   }
 
-  #endBroadcast() {
-    const [hasChannel, isOnAir] = [this.hasChannel, this.isOnAir];
-    const stateName = isOnAir ? "ended" : "ready";
+  /** @param {string} stateName The state once the audience has been told. */
+  #endBroadcast(stateName = this.isOnAir ? "ended" : "ready") {
     this.#pendingEnd = {
       stateName,
-      saving: this.#setIdle(hasChannel ? "ending" : stateName, isOnAir),
+      saving: this.#setIdle(this.hasChannel ? "ending" : stateName, stateName === "ended"),
       isRestarted: false,
     };
     this.#stopPublisher();

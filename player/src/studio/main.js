@@ -16,7 +16,7 @@ import { getHeldKey, setHeldKey } from "./held-key.js";
 import { Notes } from "./notes.js";
 import { Program } from "./program.js";
 import { QuestionView } from "./question-view.js";
-import { hasStorageFailure, loadSession, session, startRun, updateSession } from "./session.js";
+import { hasStorageFailure, isRecent, loadSession, session, startRun, updateSession } from "./session.js";
 import { STATE_TEXTS, describeError, describeInterruption } from "./states.js";
 import { StatusView } from "./status-view.js";
 import { TextView } from "./text-view.js";
@@ -76,7 +76,7 @@ async function openStudio(resumes) {
   await worker.callMethod("setMixPort", /** @type {MessagePort} */ (devices.audio?.createMixPort()));
   await Promise.all([notes.loadNotes(), startRun()]);
   devices.setInCall(true);
-  if (resumes && interrupted.mode !== "idle") {
+  if (resumes && interrupted.mode !== "idle" && isRecent(interrupted)) {
     devices.openChoices(interrupted.devices);
     broadcast.startBroadcast(interrupted.mode, interrupted);
   } else {
@@ -142,6 +142,8 @@ function handleEvent(event) {
       return devices.video.closeDevice("This browser cannot encode the video as H.264. The sound goes on without it.");
     case "publisherState":
       return broadcast.handleState(event);
+    case "suspension":
+      return broadcast.handleSuspension();
     case "question":
       return questions.takeQuestions();
     case "status":

@@ -45,6 +45,14 @@ export function hasStorageFailure() {
   return failedKeys.size > 0;
 }
 
+/**
+ * Returns whether the broadcast of a stored session may still be continued.
+ * @param {Session} stored
+ */
+export function isRecent({ saveTime }) {
+  return Date.now() < saveTime + MAX_INTERRUPTION_MS;
+}
+
 /** @param {string} key */
 function loadLocalValue(key) {
   try {
@@ -73,7 +81,7 @@ export async function loadSession() {
   const isCurrent = stored
     ? await hasSessionMarker()
     : version1.mode === "idle" || (version1.mode && (await getHeldKey()));
-  if (Date.now() >= session.saveTime + MAX_INTERRUPTION_MS) {
+  if (!isRecent(session)) {
     session.mode = "idle";
   }
   const closedDevices = { ...session.devices, isMuted: true, videoKind: undefined };

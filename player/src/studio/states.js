@@ -37,6 +37,7 @@ export const STATE_TEXTS = {
   unreachable: ["No server answers", "The audience gets nothing. Check your internet connection. Still trying."],
   ending: ["Ending", "Nothing more is sent. The audience has not been told yet. Still trying."],
   ended: ["The broadcast has ended", "The audience gets nothing from here."],
+  suspended: ["Off air, since this device was asleep", "The audience gets nothing until you go live again."],
   superseded: ["Another broadcast has replaced yours", "The audience gets nothing from here."],
   "not-registered": ["The servers refuse this broadcast", TELL_OPERATOR],
 };
