@@ -7,11 +7,7 @@ import { Uplink } from "../src/media/uplink.js";
 
 test("video resumes from an interruption at a low bitrate, and then follows the link again", (context) => {
   context.mock.timers.enable({ apis: ["setTimeout"] });
-  Object.assign(globalThis, {
-    AudioEncoder: class {
-      configure() {}
-    },
-  });
+  Object.assign(globalThis, { AudioEncoder: Object, reportError: assert.ifError });
   let bitrate = 0;
   const video = {
     pictureIntervalMs: 1000,
