@@ -17,7 +17,7 @@ The table has the median and the maximum of 20 simulated redials, in seconds, wi
 | 64 kbit/s, 400 ms | 8.2, 10.9 | 5.9, 6.2 | 3.3, 3.5 |
 
 That rule first applied only to a link that had measured a narrow rate, which sufficed in the simulation. Behind Linux's `tbf` at 56 kbit/s, a redial still took up to 14 s:
-the link often takes its standing queue for its base round trip and the overflow for random loss, and so estimates six times its rate. That fault of the estimate remains.
+the link often takes its standing queue for its base round trip and the overflow for random loss, and so estimates six times its rate. [Segmented sends](bug-segmented-send-hides-bucket.md) caused that.
 A link therefore also counts as full with 150 ms of queue, which left up to 15 s, or with two unacknowledged hellos. With both, 192 real redials took at most 5.8 s. No simulated test needs these two signs.
 
 **Cost.** On a full link, a reporter whose uplink alone has failed no longer hears the source after 1.2 s. Test: `audio_of_the_lost_call_does_not_delay_a_redial`.

@@ -15,6 +15,9 @@ In seed 3000009200088 both publishers were live from 10.460 to 10.566 s with the
 
 **Cost.** A live input loses one more round trip to the ingest relay at each start: 125 ms at a round trip of 120 ms. A file waits. Viewers resumed as early as before (p50 314 ms in both, one seed), because no frame left before the subscription anyway.
 
+The first version reported `paused` for that round trip, which `standby_fails_only_for_the_input_that_it_drops_after_its_takeover` showed.
+The new timing also failed `first_bitrate_fits_the_uplink` with 1,005 kbit/s of 1,000: a full link's first `Bitrate` had no headroom. It now has the same 20% as later ones.
+
 **What no fix can give.** The product does not see that two inputs are the same. If one host's encoder lags behind the other's, a takeover repeats or skips that lag. So it can, by my reading, for a viewer whose relay and old publisher
 are cut off together, until that publisher's view expires. Partitions of the old publisher from the roster, with and without one from the best relay, showed no repeat in 160 runs.
 

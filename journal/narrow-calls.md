@@ -112,6 +112,9 @@ to 1.82 s. Repaired packets lie so close to the window that this matters. Real c
 
 The rest of the bound is the other direction's queue, which no end-to-end evidence can bypass, and the margin for clock rates.
 
+With 10% of random loss beside queues of 0.75 s, a simulated call gets 12% of its audio (`repaired_audio_stays_fresh_if_both_parties_are_behind_downloads`, expected to fail), and 96% with queues of 0.66 s.
+Bounding a packet's length by the smoothed round trip gave 57%, but a narrow call then got only 77% after an outage. Doing so only above 320 kbit/s gave 36%. Neither was kept.
+
 ## Video and data beside audio
 
 - **Probes.** A token bucket passes short trains at any rate, so a probe quadrupled its rate, and the audio waited behind the excess every two seconds. Over TCP

@@ -76,7 +76,12 @@ impl EncoderRate {
     /// measured. `path_rate` and `max_rate` are those of `follow_path_rate`.
     pub fn update_rate(&mut self, now: Instant, status: &LinkStatus, path_rate: f64, max_rate: f64) -> Option<f64> {
         let rate = self.follow_path_rate(now, path_rate, status.is_rate_measured, max_rate);
-        let probe_ratio = if self.max_throughput.is_some() { MAX_PROBE_RATIO } else { 1.0 };
+        let probe_ratio = match self.max_throughput {
+            Some(_) => MAX_PROBE_RATIO,
+            // The first throughput of a full link is its bottleneck's.
+            None if status.is_congested || status.is_rate_measured => MAX_UTILIZATION,
+            None => 1.0,
+        };
         if let Some(wire_rate) = self.throughput.as_mut()?.measure_rate(LinkTotals::new(now, status)) {
             let throughput = wire_rate * status.get_media_rate() / status.rate;
             let previous = self.max_throughput.unwrap_or_default();

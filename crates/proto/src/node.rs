@@ -87,9 +87,15 @@ pub struct Outbox {
     buffer: Vec<u8>,
     length: usize,
     entries: Vec<Entry>,
+    is_separating: bool,
 }
 
 impl Outbox {
+    /// While `is_separating`, each new datagram starts a transmit. A traffic shaper can pass a whole transmit at once.
+    pub fn set_separating(&mut self, is_separating: bool) {
+        self.is_separating = is_separating;
+    }
+
     /// Appends a datagram of `length` bytes (1 to [`MAX_DATAGRAM_LENGTH`]) and returns it for the caller to fill.
     /// The slice holds stale bytes, so the caller must overwrite all of it.
     pub fn append(&mut self, destination: SocketAddr, length: usize) -> &mut [u8] {
@@ -98,6 +104,7 @@ impl Outbox {
         match self.entries.last_mut() {
             Some(entry)
                 if entry.destination == destination
+                    && !self.is_separating
                     && length <= entry.segment_length
                     && entry.length.is_multiple_of(entry.segment_length)
                     && entry.length < entry.segment_length * MAX_SEGMENT_COUNT

@@ -1,6 +1,7 @@
 //! Live audio on a link that has little room beside it.
 
 use blindrelay_client::{CallEvent, Frame, LinkProfile, Track};
+use blindrelay_proto::{Node, Outbox};
 
 use crate::network::{LISTENER, Network, Shaper};
 
@@ -117,4 +118,48 @@ fn every_call_resumes_within_3_seconds_of_an_outage() {
 fn audio_arrives_at_80_kbps() {
     let percentage = exchange_audio(&mut start_call(80, 200, 0), 10);
     assert!(percentage >= 50, "only {percentage}% of the audio arrives");
+}
+
+#[test]
+#[should_panic(expected = "count as stale")]
+fn repaired_audio_stays_fresh_if_both_parties_are_behind_downloads() {
+    let link = LinkProfile { rtt_ms: 80.0, loss_percent: 10.0, ..LinkProfile::default() };
+    let mut network = Network::with_listener_link(2, 1, link, 0);
+    network.add_caller(link);
+    exchange_audio(&mut network, 5);
+    for party in &mut network.parties {
+        // These segments are a queue of 0.75 s.
+        party.inbound_shaper.insert(Shaper::new_link(2000, 900)).download_segment_count = 125;
+    }
+    exchange_audio(&mut network, 5);
+    let percentage = exchange_audio(&mut network, 20);
+    let stale_count = network.parties[CALLER].node.node().counters().get("frame_stale");
+    assert!(
+        percentage >= 99 || stale_count == 0,
+        "{percentage}% of the audio arrives, and {stale_count} frames count as stale"
+    );
+}
+
+/// A token bucket on the sender's host passes a segmented send at once, so that its train would show no limit.
+#[test]
+fn narrow_link_sends_each_datagram_of_a_train_by_itself() {
+    let mut network = Network::new(3, 0);
+    network.add_caller(LinkProfile { rtt_ms: 40.0, ..LinkProfile::default() });
+    network.parties[CALLER].shaper = Some(Shaper::new_link(80, 400));
+    exchange_audio(&mut network, 12);
+    let (mut train_count, mut outbox) = (0, Outbox::default());
+    for _ in 0..3000 {
+        network.now.instant += std::time::Duration::from_millis(1);
+        let node = network.parties[CALLER].node.node_mut();
+        if network.now.instant.as_micros().is_multiple_of(20_000) {
+            let frame = Frame { track: Track::Audio, is_keyframe: false, payload: vec![0; 80].into() };
+            node.send_frame(network.now, frame).ok();
+        }
+        outbox.clear();
+        node.advance(network.now, &mut outbox);
+        let media = Vec::from_iter(outbox.iter().filter(|transmit| Some(transmit.destination) == node.get_relay()));
+        assert!(media.iter().all(|transmit| transmit.datagrams().count() == 1), "a send has several datagrams");
+        train_count += usize::from(media.len() > 1);
+    }
+    assert!(train_count > 0, "the link has sent no train");
 }

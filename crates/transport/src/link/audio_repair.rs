@@ -113,6 +113,12 @@ impl Link {
         self.is_narrow_call() || (self.config.is_interactive && self.controller.audio_path().get_rate().is_none())
     }
 
+    /// Returns whether a call's packets must not share a segmented send. A token bucket on this host or a virtual link would
+    /// pass it at once, and the short trains of audio would never show the bucket's rate.
+    pub(super) fn separates_datagrams(&self) -> bool {
+        self.may_be_narrow_call() || (self.uses_audio_repair() && self.controller.audio_path().has_queue())
+    }
+
     /// Returns whether the link pings once in a round trip, for one answer: it is a call's narrow link or standby without
     /// loss, or a viewer's spare link.
     pub(super) fn saves_pings(&self) -> bool {

@@ -235,6 +235,7 @@ impl Link {
         let is_overloaded = self.has_found_overload();
         let has_urgent_control =
             self.sending_flows.contains(Flow::Control) && self.senders[Flow::Control as usize].is_urgent();
+        outbox.set_separating(self.separates_datagrams());
         let mut writer = PacketWriter {
             is_combined: false,
             is_narrow: self.get_narrow_call_rate().is_some(),
@@ -296,6 +297,8 @@ impl Link {
         self.controller.record_burst(now, writer.sent_length);
         self.pacer.consume_tokens(writer.sent_length);
         self.sent_length += writer.sent_length as u64;
+        drop(writer);
+        outbox.set_separating(false);
     }
 
     fn get_feedback_time(&self) -> Instant {
