@@ -140,26 +140,30 @@ fn repaired_audio_stays_fresh_if_both_parties_are_behind_downloads() {
     );
 }
 
-/// A token bucket on the sender's host passes a segmented send at once, so that its train would show no limit.
-#[test]
-fn narrow_link_sends_each_datagram_of_a_train_by_itself() {
+/// Returns the number of datagrams in each send of the caller to its relay, by turn, in the second after `warm_up_s`.
+fn list_send_lengths(warm_up_s: usize) -> Vec<Vec<usize>> {
     let mut network = Network::new(3, 0);
     network.add_caller(LinkProfile { rtt_ms: 40.0, ..LinkProfile::default() });
     network.parties[CALLER].shaper = Some(Shaper::new_link(80, 400));
-    exchange_audio(&mut network, 12);
-    let (mut train_count, mut outbox) = (0, Outbox::default());
-    for _ in 0..3000 {
+    exchange_audio(&mut network, warm_up_s);
+    let node = network.parties[CALLER].node.node_mut();
+    Vec::from_iter((0..1000).map(|time_ms| {
         network.now.instant += std::time::Duration::from_millis(1);
-        let node = network.parties[CALLER].node.node_mut();
-        if network.now.instant.as_micros().is_multiple_of(20_000) {
+        if time_ms % 20 == 0 {
             let frame = Frame { track: Track::Audio, is_keyframe: false, payload: vec![0; 80].into() };
-            node.send_frame(network.now, frame).ok();
+            node.send_frame(network.now, frame).unwrap();
         }
-        outbox.clear();
+        let mut outbox = Outbox::default();
         node.advance(network.now, &mut outbox);
-        let media = Vec::from_iter(outbox.iter().filter(|transmit| Some(transmit.destination) == node.get_relay()));
-        assert!(media.iter().all(|transmit| transmit.datagrams().count() == 1), "a send has several datagrams");
-        train_count += usize::from(media.len() > 1);
-    }
-    assert!(train_count > 0, "the link has sent no train");
+        let sends = outbox.iter().filter(|transmit| Some(transmit.destination) == node.get_relay());
+        sends.map(|transmit| transmit.datagrams().count()).collect()
+    }))
+}
+
+/// A token bucket on the sender's host passes a segmented send at once, so that its train would show no limit.
+#[test]
+fn narrow_link_sends_each_datagram_of_a_train_by_itself() {
+    let turns = Vec::from_iter((10..14).flat_map(list_send_lengths));
+    assert!(turns.iter().flatten().all(|count| *count == 1), "a send has several datagrams");
+    assert!(turns.iter().any(|sends| sends.len() > 1), "the link has sent no train");
 }
