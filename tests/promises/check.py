@@ -21,6 +21,7 @@ print("captured packets: {packet_count}, of which {drop_count} were dropped".for
 for name, (value, location) in sorted(verdict.figures.items()):
     print(f"{name}: {value:.2f} for {location}")
 violations = verdict.violations + check_blindness(directory, secrets)
-violations += [f"Control: missed the {name}" for name in list_missed_defects(events, secrets)]
-print(*violations, f"{len(violations)} violations", sep="\n")
-sys.exit(bool(violations))
+print(*violations, f"{len(violations)} violations", sep="\n", flush=True)
+missed_names = list_missed_defects(events, secrets)
+print(*(f"Control: missed the {name}" for name in missed_names), f"{len(missed_names)} missed defects", sep="\n")
+sys.exit(bool(violations or missed_names))

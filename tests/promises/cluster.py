@@ -1,42 +1,66 @@
 """The processes of a run, each in the network namespace of its host."""
 
 import contextlib
+import json
 import os
 import shutil
 import signal
 import subprocess
 import threading
 import time
+import traceback
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import IO
 
 from memory import read_memory
-from record import Recorder, compute_digest, get_record_path
+from record import DISTRIBUTORS, RELAY_ZONES, ROSTER_NODES, Event, Recorder, compute_digest, get_record_path
 
 BINARY = os.environ["BINARY"]
 HOST_INDICES = {host: int(index) for host, index in map(str.split, Path("host-indices.txt").read_text().splitlines())}
-RELAY_ZONES = {"relay-1": "east", "relay-2": "east", "relay-3": "west", "relay-4": "west"}
-ROSTER_NODES = ["roster-1", "roster-2", "roster-3"]
-DISTRIBUTORS = ["distributor-1", "distributor-2"]
 NODES = [*RELAY_ZONES, "enrolled", *ROSTER_NODES, *DISTRIBUTORS]
 
+# No check reads these events of the commands.
+IGNORED_REPORTS = {"progress", "bitrate", "keyframe_requested", "file_progress", "relay", "rendition"}
+
 recorder = Recorder("scenario")
+# It is set after the last fault. The clients then start no further request.
+is_finishing = threading.Event()
 
 
 def start_thread(function: Callable[..., object], *arguments: object) -> threading.Thread:
-    thread = threading.Thread(target=function, args=arguments, daemon=True)
+    def run_function() -> None:
+        try:
+            function(*arguments)
+        except Exception:
+            recorder.add_event("harness_error", message=traceback.format_exc())
+
+    thread = threading.Thread(target=run_function, daemon=True)
     thread.start()
     return thread
 
 
-def wait_until(predicate: Callable[[], object], description: str) -> None:
-    deadline = time.monotonic() + 90
+def poll_predicate(predicate: Callable[[], object], timeout_s: float) -> bool:
+    """Returns whether `predicate` became true within `timeout_s`."""
+    deadline = time.monotonic() + timeout_s
     while not predicate():
         if time.monotonic() > deadline:
-            raise TimeoutError(f"timed out waiting for {description}")
+            return False
         time.sleep(0.1)
+    return True
+
+
+def wait_until(predicate: Callable[[], object], description: str) -> None:
+    if not poll_predicate(predicate, 90):
+        raise TimeoutError(f"timed out waiting for {description}")
+
+
+def write_to_pipe(path: str, text: str) -> bool:
+    """Returns whether the named pipe at `path` had a reader, and took `text`."""
+    with contextlib.suppress(OSError), open(os.open(path, os.O_WRONLY | os.O_NONBLOCK), "wb", buffering=0) as pipe:
+        return pipe.write(text.encode()) is not None
+    return False
 
 
 def get_address(host: str) -> str:
@@ -64,7 +88,7 @@ def list_process_tree(pid: int) -> list[int]:
 
 @dataclass
 class Process:
-    """A restartable process. Its frames on standard output, and any exit that `stop` did not cause, are recorded."""
+    """A restartable process. Its starts, its frames, its JSON on standard error and its exits are recorded."""
 
     name: str
     host: str
@@ -73,10 +97,26 @@ class Process:
 
     def start(self) -> None:
         self.is_stopping = False
-        with get_record_path(f"{'nodes' if self.name in NODES else 'clients'}/{self.name}.log").open("ab") as log:
-            command = ["ip", "netns", "exec", f"rep-{self.host}", *self.command]
-            self.child = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log)
+        self.reports: list[Event] = []
+        command = ["ip", "netns", "exec", f"rep-{self.host}", *self.command]
+        self.child = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+        recorder.add_event("start", process=self.name, pid=self.child.pid)
+        self.log_reader = start_thread(self.record_reports, self.child.stderr, self.child.pid, self.reports)
         self.reader = start_thread(self.record_output, self.child.stdout)
+
+    def record_reports(self, output: IO[bytes], pid: int, reports: list[Event]) -> None:
+        log_path = get_record_path(f"{'nodes' if self.name in NODES else 'clients'}/{self.name}.log")
+        with log_path.open("ab", buffering=0) as log:
+            for line in output:
+                log.write(line)
+                with contextlib.suppress(ValueError):
+                    if line.startswith(b"{") and (fields := json.loads(line)).get("event") not in IGNORED_REPORTS:
+                        reports.append(fields)
+                        recorder.add_event("report", process=self.name, pid=pid, fields=fields)
+
+    def list_values(self, event_name: str, field_name: str) -> list[object]:
+        """Returns `field_name` of each report of `event_name` since the last start."""
+        return [report[field_name] for report in self.reports if report.get("event") == event_name]
 
     def record_output(self, output: IO[bytes]) -> None:
         while len(prefix := output.read(4)) == 4:
@@ -84,6 +124,9 @@ class Process:
             if len(payload := output.read(length)) == length:
                 recorder.add_event("received", receiver=self.name, digest=compute_digest(payload))
         exit_code = self.child.wait()
+        # A child of the process may keep its standard error open.
+        self.log_reader.join(0.2)
+        recorder.add_event("stop", process=self.name, pid=self.child.pid, exit_code=exit_code)
         if not self.is_stopping:
             recorder.add_event("exit", process=self.name, exit_code=exit_code)
 
@@ -105,13 +148,19 @@ class Process:
 processes: dict[str, Process] = {}
 
 
-def start_process(name: str, host: str, *command: str) -> None:
+def start_process(name: str, host: str, *command: str) -> Process:
     process = Process(name, host, list(command))
     process.start()
     processes[name] = process
+    return process
 
 
-def start_cluster() -> None:
+def wait_for_log(name: str, text: str) -> None:
+    path = get_record_path(f"clients/{name}.log")
+    wait_until(lambda: path.exists() and text in path.read_text(), f"{text} in the log of {name}")
+
+
+def start_cluster(has_studio: bool) -> None:
     """Creates the organization, and starts each node in a directory of its own."""
     for name in ("nodes", "clients"):
         get_record_path(name).mkdir()
@@ -125,35 +174,43 @@ def start_cluster() -> None:
         pinned_url = f"{address}/#sha256={os.environ['CERTIFICATE_HASH']}"
         # A browser accepts a pin only for WebTransport.
         endpoints = [f"{address}:7400", f"https://{pinned_url}", f"wss://{pinned_url}", f"wss://{address}/"]
+        # A studio reaches roster nodes and distributors only through gateways.
+        listed_endpoints = " ".join(endpoints if role == "relay" or has_studio else endpoints[:1])
+        if has_studio and role in ("roster", "distributor"):
+            flags = f"--node 127.0.0.1:7400 --metrics 127.0.0.1:7401 {tls_flags}"
+            start_process(f"{name}-gateway", name, BINARY, "-C", name, "gateway", *flags.split())
         if role == "enrolled":
             run_command("credential create enrollment --max-relays 4")
             flags = " ".join(f"--advertise {endpoint}" for endpoint in endpoints)
             arguments[name] = f"relay --enroll ../enrollment.key --zone east {flags} {tls_flags}"
         elif role == "distributor":
             run_command(f"credential create distributor --name {name}")
-            lines.append(f"{role} {endpoints[0]} {run_command(f'key show {name}.key')}")
+            lines.append(f"{role} {listed_endpoints} {run_command(f'key show {name}.key')}")
             arguments[name] = f"distributor --credential ../{name}.key"
         else:
             key, is_relay = run_command(f"-C {name} key create"), role == "relay"
-            lines.append(
-                f"{role} {' '.join(endpoints if is_relay else endpoints[:1])} {key} {RELAY_ZONES.get(name, '')}"
-            )
+            lines.append(f"{role} {listed_endpoints} {key} {RELAY_ZONES.get(name, '')}")
             arguments[name] = f"relay {tls_flags}" if is_relay else role
     Path("hosts.txt").write_text("\n".join(lines))
     run_command("manifest sign hosts.txt --first-version")
     run_command("channel create news")
+    run_command("credential create membership --channel news")
     run_command("credential create administrator")
     run_command("credential create publisher --channel news")
+    # It lists the new credentials, which makes links short.
+    run_command("manifest sign hosts.txt")
     for name in NODES:
         shutil.copy("manifest", name)
         start_process(name, name, BINARY, "-C", name, *arguments[name].split())
 
 
-def save_snapshot(label: str, client_names: list[str]) -> None:
-    """Saves the memory of `client_names`, and the memory and the files of every node."""
-    memories = {f"clients/{label}-{name}": read_memory(processes[name].child.pid) for name in client_names}
+def save_snapshot(label: str, clients: dict[str, Process]) -> None:
+    """Saves the memory of `clients` under their keys, and the memory and the files of every node."""
+    memories = {f"clients/{label}-{name}": read_memory(client.child.pid) for name, client in clients.items()}
     for name in NODES:
         memories[f"nodes/{label}-{name}"] = read_memory(processes[name].child.pid)
-        shutil.copytree(name, get_record_path(f"nodes/{label}-{name}"))
+        # A node may rename a file meanwhile. The error is raised after all others have been copied.
+        with contextlib.suppress(shutil.Error):
+            shutil.copytree(name, get_record_path(f"nodes/{label}-{name}"))
     for name, memory in memories.items():
         get_record_path(f"{name}.memory").write_bytes(memory)

@@ -1,6 +1,7 @@
-"""Usage: encoder SENDER RENDITION_COUNT [UDP_PORT]. Writes live MPEG-TS whose frames are marked, unique and recorded.
+"""Usage: encoder SENDER RENDITION_COUNT [HOST]... Writes live MPEG-TS whose frames are marked, unique and recorded.
 
-The video repeats the files that `create_clips` has written. Without UDP_PORT, it goes to standard output.
+The video repeats the files that `create_clips` has written. It goes to INPUT_ADDRESS on each HOST, or else to
+standard output.
 """
 
 import collections
@@ -13,8 +14,10 @@ import sys
 import time
 from pathlib import Path
 
+from namespaces import create_socket
 from record import MARKER, Recorder, compute_digest
 
+INPUT_ADDRESS = ("127.0.0.1", 5000)
 RENDITIONS = [("160x90", "60k"), ("256x144", "160k"), ("320x180", "400k")]
 KEYFRAME_INTERVAL = 30
 DELIMITER = b"\0\0\0\x01\x09"
@@ -84,10 +87,10 @@ class Multiplexer:
         return self.encode_packets(AUDIO_PID + track_index, header + timestamp + payload)
 
 
-def run_encoder(sender: str, rendition_count: int, port: int | None = None) -> None:
+def run_encoder(sender: str, rendition_count: int, hosts: list[str]) -> None:
     clips = [Path(f"clip-{index}.h264").read_bytes().split(DELIMITER)[1:] for index in range(len(RENDITIONS))]
     multiplexer, recorder, start_time = Multiplexer(rendition_count), Recorder(f"sent-{sender}"), time.monotonic()
-    output_socket = socket.socket(type=socket.SOCK_DGRAM)
+    sockets = [create_socket(host, socket.SOCK_DGRAM) for host in hosts]
     # A tick is 1/150 s, so that 50 audio frames and 30 pictures a second both fall on one.
     for tick in itertools.count():
         frames = [(0, tick // 3, (OPUS_TOC + create_mark()).ljust(80, b"."))] if tick % 3 == 0 else []
@@ -105,8 +108,11 @@ def run_encoder(sender: str, rendition_count: int, port: int | None = None) -> N
             data += multiplexer.encode_frame(track_index, tick / 150, payload)
         for offset in range(0, len(data), 7 * PACKET_LENGTH):
             chunk = data[offset : offset + 7 * PACKET_LENGTH]
-            _ = output_socket.sendto(chunk, ("127.0.0.1", port)) if port else os.write(1, chunk)
+            for output_socket in sockets:
+                output_socket.sendto(chunk, INPUT_ADDRESS)
+            if not sockets:
+                os.write(1, chunk)
 
 
 if __name__ == "__main__":
-    run_encoder(sys.argv[1], *map(int, sys.argv[2:]))
+    run_encoder(sys.argv[1], int(sys.argv[2]), sys.argv[3:])

@@ -1,22 +1,40 @@
-"""Judges the events of a record against P2 to P5, and the commands' exit codes."""
+"""Judges the events of a record against P2 to P5 and the commands' exit codes, and runs the other CHECKS."""
 
 import bisect
-import collections
 import itertools
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
+from audience_checks import check_captions, check_questions, check_shown_questions, check_titles
+from history import History
+from loss_checks import check_gaps
+from member_checks import check_links, check_responses, derive_link_removals
+from outages import derive_outages
 from record import Event
+from text_checks import check_texts
 
 MAX_LOCKOUT_S = 3
 MAX_WAIT_S = 3
 MIN_DECODED_PERCENT = 99
+# P5 counts only the frames that arrive. This limit is for those that were sent, and is no promise of the product.
+MAX_MISSING_PERCENT = 1
 MAX_BROADCAST_AGE_S = 10
 # The window of 2 s starts at the sealing, for which a live frame may wait 0.3 s.
 MAX_CALL_AGE_S = 2.3
 # A frame that was sent this long before an outage, a removal or the end may still have been on its way.
 TRANSIT_S = 1
+# For a shorter time, one missed keyframe exceeds MAX_MISSING_PERCENT.
+MIN_STEADY_DURATION_S = 100
 REMOVED_EXIT_CODE = 4
+# The further checks, by the first word of their violations.
+CHECKS = {
+    "Loss": [check_gaps],
+    "Member": [check_responses, check_links],
+    "Text": [check_texts],
+    "Caption": [check_captions],
+    "Title": [check_titles],
+    "Question": [check_shown_questions, check_questions],
+}
 
 
 @dataclass
@@ -41,40 +59,35 @@ def subtract_outages(start: float, end: float, outages: list[Event]) -> Iterator
     yield start, end
 
 
-class Judge:
+class Judge(History):
     def __init__(self, events: list[Event]) -> None:
+        super().__init__(events)
         self.verdict = Verdict()
-        self.events: dict[str, list[Event]] = collections.defaultdict(list)
-        self.received: dict[str, list[Event]] = collections.defaultdict(list)
-        for event in events:
-            self.events[event["kind"]].append(event)
-        self.events["fault"].sort(key=lambda fault: fault["start_time"])
-        self.sent = {event["digest"]: event for event in self.events["sent"]}
-        self.removals = {event["subscriber"]: event for event in self.events["removal"]}
-        self.start_time, self.end_time = min(event["time"] for event in events), self.events["end"][0]["time"]
-        # A page's last `sent` events are never written.
-        for event in (event for event in self.events["received"] if event["time"] < self.end_time):
-            self.received[event["receiver"]].append(event)
+        self.outages = derive_outages(self)
+        self.removals = {event["subscriber"]: event for event in self.events["removal"] + derive_link_removals(self)}
 
-    def judge_record(self) -> Verdict:
+    def judge_record(self, category: str = "") -> Verdict:
+        """With a `category`, it may leave out the violations that start with another word."""
+        for name, checks in CHECKS.items():
+            if category in ("", name):
+                self.verdict.violations += [violation for check in checks for violation in check(self)]
+        if category in CHECKS.keys() - {"Loss"}:
+            return self.verdict
         self.check_key_reuse()
         self.check_exits()
+        stop_times = {event["receiver"]: event["time"] for event in self.events["receiver_end"]}
         for receiver in self.events["receiver"]:
             deliveries = self.check_deliveries(receiver)
             removal = self.removals.get(receiver.get("subscriber", ""))
             if removal and deliveries:
                 lockout_s = max(frame["time"] for _, frame in deliveries) - removal["time"]
                 self.verdict.add_figure("lockout_s", lockout_s, receiver["receiver"], "P3", MAX_LOCKOUT_S)
-            end_time = removal["request_time"] if removal else self.end_time
+            end_time = min(self.end_time, stop_times.get(receiver["receiver"], self.end_time))
+            end_time = min(end_time, removal["request_time"]) if removal else end_time
             if receiver["time"] < end_time:
                 for is_video in (False, True):
                     self.check_playback(receiver, deliveries, is_video, end_time)
         return self.verdict
-
-    def describe_time(self, time: float) -> str:
-        faults = [fault for fault in self.events["fault"] if fault["start_time"] <= time][-2:]
-        names = [fault["name"] for fault in faults if fault["time"] > faults[-1]["start_time"] - 1]
-        return f"at {time - self.start_time:.1f} s, after {' and '.join(names) or 'the start'}"
 
     def check_key_reuse(self) -> None:
         """A sender's counters restart with it, so no key may belong to two of its runs."""
@@ -89,8 +102,10 @@ class Judge:
     def check_exits(self) -> None:
         subscribers = {event["receiver"]: event.get("subscriber") for event in self.events["receiver"]}
         for event in self.events["exit"]:
-            if event["exit_code"] != REMOVED_EXIT_CODE or subscribers.get(event["process"]) not in self.removals:
+            removal = self.removals.get(subscribers.get(event["process"]) or "")
+            if event["exit_code"] != REMOVED_EXIT_CODE or not removal or event["time"] < removal["request_time"]:
                 self.verdict.violations.append(f"Exit: {event['process']} exited with {event['exit_code']}")
+        self.verdict.violations += [f"Harness: {event['message']}" for event in self.events["harness_error"]]
         for event in self.events["file"]:
             if event["is_intact"] is False or (event["exit_code"] == 0 and not event["is_intact"]):
                 self.verdict.violations.append(f"File: {event['name']} is altered, or was confirmed and is missing")
@@ -99,7 +114,7 @@ class Judge:
     def check_deliveries(self, receiver: Event) -> list[tuple[float, Event]]:
         """Checks P4, and returns the arrival time and the `sent` event of each genuine frame."""
         name, sender = receiver["receiver"], receiver["sender"]
-        pauses = [f for f in self.events["fault"] if f["action"] == "pause" and f["outage"] in receiver["dependencies"]]
+        pauses = [f for f in self.outages if f["action"] == "pause" and f["outage"] in receiver["dependencies"]]
         deliveries, last_positions = [], {False: (0, 0), True: (0, 0)}
         for event in self.received[name]:
             frame, time = self.sent.get(event["digest"]), event["time"]
@@ -140,7 +155,7 @@ class Judge:
             if (frame["track"] > 0) == is_video and is_decodable:
                 decoded.append((time, frame))
 
-        outages = [fault for fault in self.events["fault"] if fault["outage"] in receiver["dependencies"]]
+        outages = [outage for outage in self.outages if outage["outage"] in receiver["dependencies"]]
         start_time = max(event["time"] for event in [receiver, *self.events["page_start"]] if event["receiver"] == name)
         times = [start_time, *(time for time, _ in decoded if start_time < time < end_time), end_time]
         for index, (previous_time, time) in enumerate(itertools.pairwise(times)):
@@ -164,8 +179,8 @@ class Judge:
             self.verdict.add_figure(
                 f"{prefix}_undecoded_percent", undecoded_percent, name, promise, 100 - MIN_DECODED_PERCENT
             )
-        # P5 counts only the frames that arrive, so the share of all that were sent has no limit.
-        if end_time == self.end_time:
+        if end_time == self.end_time and end_time - start_time > MIN_STEADY_DURATION_S:
             frames = (frame for frame in self.events["sent"] if frame["sender"] == receiver["sender"])
             if sent_count := sum(frame["track"] == is_video and is_judged(frame) for frame in frames):
-                self.verdict.add_figure(f"{prefix}_missing_percent", 100 - 100 * decoded_count / sent_count, name)
+                figure, missing_percent = f"{prefix}_missing_percent", 100 - 100 * decoded_count / sent_count
+                self.verdict.add_figure(figure, missing_percent, name, promise and "Loss", MAX_MISSING_PERCENT)

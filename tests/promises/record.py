@@ -1,6 +1,7 @@
 """The record of a run: lines of JSON in RECORD_DIRECTORY/*.jsonl. README.md lists the events."""
 
 import hashlib
+import itertools
 import json
 import os
 import time
@@ -14,6 +15,14 @@ MARKER = b"=plaintext-mark="
 NAME_SUFFIX = "@subscribers.example.org"
 CONTROL_MARKER = b"=control-marker="
 
+RELAY_ZONES = {"relay-1": "east", "relay-2": "east", "relay-3": "west", "relay-4": "west"}
+ROSTER_NODES = ["roster-1", "roster-2", "roster-3"]
+DISTRIBUTORS = ["distributor-1", "distributor-2"]
+MEMBERSHIP_INSTANCES = ["membership-1", "membership-2"]
+PUBLISHERS = ["publisher", "standby"]
+
+text_numbers = itertools.count(1)
+
 
 def get_record_path(name: str) -> Path:
     return Path(os.environ["RECORD_DIRECTORY"], name)
@@ -21,6 +30,11 @@ def get_record_path(name: str) -> Path:
 
 def compute_digest(payload: bytes) -> str:
     return hashlib.sha256(payload).hexdigest()[:16]
+
+
+def create_text(kind: str) -> str:
+    """Returns a unique text that contains MARKER, and ends with a number above that of all earlier ones."""
+    return f"{kind} {MARKER.decode()} {next(text_numbers)}"
 
 
 class Recorder:

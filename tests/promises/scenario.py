@@ -1,6 +1,5 @@
 """Usage: scenario PROFILE SEED FAULT_PATTERN. Records the clients of PROFILE under each fault that matches."""
 
-import filecmp
 import os
 import random
 import re
@@ -8,52 +7,32 @@ import signal
 import subprocess
 import sys
 import time
-from pathlib import Path
 
+from audience import get_live_publisher, start_audience, start_publishers, start_studio
+from calls import start_calls, stop_calls
 from cluster import (
-    BINARY,
     get_address,
+    is_finishing,
     processes,
     recorder,
-    run_command,
     run_on,
     save_snapshot,
     start_cluster,
     start_process,
     start_thread,
-    wait_until,
+    wait_for_log,
 )
 from encoder import create_clips
 from faults import back_up_roster, list_faults
-from record import CONTROL_MARKER, MARKER, NAME_SUFFIX, get_record_path
+from members import start_members
+from record import CONTROL_MARKER
+from viewers import add_subscriber, record_receiver, remove_subscriber, start_viewer
 
 RECOVERY_S = 5
 SNAPSHOT_INTERVAL = 8
-OUTPUT_FLAGS = ["--json", "--output", "-", "--output-format", "frames"]
 PAGE_RECORDER = f"{os.environ['CHECKOUT']}/player/tests/record-pages.js"
 # Each sender, and a receiver that shares its frame keys.
-KEY_HOLDERS = ["publisher", "steady-0", "source", "reporter"]
-
-
-def record_receiver(name: str, sender: str, dependencies: list[str], **fields: object) -> None:
-    recorder.add_event("receiver", receiver=name, sender=sender, dependencies=[name, "relays", *dependencies], **fields)
-
-
-def start_viewer(name: str, subscriber: str, host: str = "viewers", browser: str = "", flags: str = "") -> None:
-    dependencies = [host, browser or name, "publisher", "roster"]
-    record_receiver(name, "publisher", dependencies, subscriber=subscriber, is_tcp=host == "firewalled")
-    if browser:
-        processes[browser].send_line(f"open {name} {subscriber}.ticket")
-    else:
-        start_process(name, host, BINARY, "watch", f"{subscriber}.ticket", *OUTPUT_FLAGS, *flags.split())
-
-
-def add_subscriber(name: str) -> None:
-    run_command(f"subscriber add {name}{NAME_SUFFIX} --channel news --output {name}.ticket --timeout 30s")
-
-
-def wait_for_log(name: str, text: str) -> None:
-    wait_until(lambda: text in get_record_path(f"clients/{name}.log").read_text(), f"{text} in the log of {name}")
+KEY_HOLDERS = ["publisher", "standby", "steady-0", "source", "reporter"]
 
 
 def start_page_recorder(name: str, host: str) -> None:
@@ -67,33 +46,13 @@ def start_native_clients() -> None:
         start_viewer(f"steady-{index}", f"steady-{index}", flags=flags)
     add_subscriber("tcp")
     start_viewer("tcp", "tcp", "firewalled")
-    for name in ("calls", "files"):
-        Path(name).mkdir()
-        run_command(f"credential create reporter --name {name}")
-        Path(f"{name}.key").rename(f"{name}/reporter.key")
-        Path(name, "manifest").write_text(Path("manifest").read_text())
-        run_command(f"-C {name} invite create source --output ../{name}.invite")
-    for name, peer, arguments in [("reporter", "source", "-C calls call listen"), ("source", "reporter", "call dial")]:
-        record_receiver(name, peer, [peer])
-        input_flags = ["--input-command", f"cd {Path.cwd()} && exec python3 -m encoder {name} 1"]
-        invite = ["calls.invite"] if name == "source" else []
-        start_process(name, name, BINARY, *arguments.split(), *invite, *input_flags, *OUTPUT_FLAGS)
-    arguments = "-C files call listen --json --video-kbps 0 --save-files inbox"
-    start_process("inbox", "reporter", BINARY, *arguments.split())
-    start_thread(send_files)
+    start_calls()
 
 
-def send_files() -> None:
-    """Sends one file after another, each in a call of its own."""
-    for index in range(sys.maxsize):
-        path = Path(f"file-{index}")
-        path.write_bytes(MARKER * 100 + random.randbytes(300_000))
-        arguments = f"call dial files.invite --send-file {path} --duration 60s"
-        exit_code = run_on("source", BINARY, *arguments.split(), check=False).returncode
-        copy_path = Path("files/inbox", path)
-        is_intact = filecmp.cmp(path, copy_path, shallow=False) if copy_path.exists() else None
-        recorder.add_event("file", name=path.name, exit_code=exit_code, is_intact=is_intact)
-        time.sleep(2)
+def start_request_clients() -> None:
+    start_calls()
+    start_members()
+    start_audience()
 
 
 def start_players() -> None:
@@ -122,33 +81,40 @@ def replace_subscriber(index: int, browser: str) -> None:
     """Starts a joiner, and removes the previous one, which then tries again with another device."""
     time.sleep(0.5)
     start_viewer(f"joiner-{index + 1}", f"joiner-{index + 1}", browser=browser, flags="--zone east" * (index % 2))
-    name, request_time = f"joiner-{index}", time.time()
-    arguments = f"subscriber remove {name}{NAME_SUFFIX} --channel news".split()
-    wait_until(lambda: run_on("administrator", BINARY, *arguments, check=False).returncode == 0, f"removing {name}")
-    recorder.add_event("removal", subscriber=name, request_time=request_time)
+    name = f"joiner-{index}"
+    remove_subscriber(name)
     start_viewer(f"{name}-again", name)
     time.sleep(2 * RECOVERY_S)
     if browser:
         processes[browser].send_line(f"close {name}")
 
 
+PROFILES = {
+    "native": start_native_clients,
+    "players": start_players,
+    "call-pages": start_call_pages,
+    "requests": start_request_clients,
+    "studio": start_audience,
+}
+
+
 def run_scenario(profile: str, seed: int, fault_pattern: str) -> None:
     create_clips()
-    start_cluster()
+    has_studio = profile == "studio"
+    start_cluster(has_studio)
     for name in ("steady-0", "steady-1", "joiner-0"):
         add_subscriber(name)
-    start_process("encoder", "publisher", "python3", "-m", "encoder", "publisher", "3", "5000")
-    start_process("publisher", "publisher", BINARY, "publish", "--json", "--input", "udp://127.0.0.1:5000")
-    wait_for_log("publisher", '"live"')
+    start_studio() if has_studio else start_publishers(has_standby=profile == "requests")
     start_thread(sample_keys)
-    {"native": start_native_clients, "players": start_players, "call-pages": start_call_pages}[profile]()
+    PROFILES[profile]()
     for name in ("steady-0", "steady-1"):
-        start_viewer(name, name)
+        start_viewer(name, name, flags="--captions")
     browser = "chromium" if profile == "players" else ""
     start_viewer("joiner-0", "joiner-0", browser=browser)
-    faults = [fault for fault in list_faults() if re.search(fault_pattern, str(fault))]
+    faults = [fault for fault in list_faults(has_studio) if re.search(fault_pattern, str(fault))]
     generator = random.Random(seed)
     generator.shuffle(faults)
+    faults = faults[: int(os.environ.get("MAX_FAULT_COUNT", len(faults)))]
     for index in range(len(faults)):
         add_subscriber(f"joiner-{index + 1}")
     back_up_roster()
@@ -158,14 +124,16 @@ def run_scenario(profile: str, seed: int, fault_pattern: str) -> None:
     for index, fault in enumerate(faults):
         print(f"fault {index + 1} of {len(faults)}: {fault}", file=sys.stderr)
         threads.append(start_thread(replace_subscriber, index, browser))
-        second_fault = generator.choice([other for other in list_faults() if fault.can_overlap(other)])
+        second_fault = generator.choice([other for other in list_faults(has_studio) if fault.can_overlap(other)])
         overlap = start_thread(second_fault.apply, generator.uniform(0, 5)) if os.environ.get("OVERLAP") else None
         fault.apply()
         if overlap:
             overlap.join()
         time.sleep(RECOVERY_S)
         if index % SNAPSHOT_INTERVAL == 0:
-            save_snapshot(str(index), [name for name in ("publisher", "steady-0", "steady-1")])
+            publishers = {} if has_studio else {"publisher": get_live_publisher()}
+            save_snapshot(str(index), publishers | {name: processes[name] for name in ("steady-0", "steady-1")})
+    is_finishing.set()
     for thread in threads:
         thread.join()
     # No later fault may have undone a removal.
@@ -180,6 +148,7 @@ def run_scenario(profile: str, seed: int, fault_pattern: str) -> None:
     )
     time.sleep(RECOVERY_S)
     recorder.add_event("end")
+    stop_calls()
     time.sleep(1)
     processes["capture"].stop(signal.SIGTERM)
     for process in list(processes.values()):
