@@ -128,6 +128,8 @@ of its time, and its figures are not updated. The [docs](../README.md#documentat
 | [load-generator](load-generator.md) | Emulating 46,000 clients |
 | [random-schedules](random-schedules.md) | P5 misses in random fault schedules |
 | [fuzzing](fuzzing.md) | The fuzz targets and their results |
+| [page-faults](page-faults.md) | The faults of the pages in 0.4.0 |
+| [promise-check-of-requests](promise-check-of-requests.md) | The promise check of requests |
 
 ## Reviews
 
@@ -468,6 +470,25 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-late-joins-after-distributor-death](bug-late-joins-after-distributor-death.md) | Joins were late for 15 s after a distributor's death (open) |
 | [bug-successor-replaces-later-publisher](bug-successor-replaces-later-publisher.md) | A studio's late end replaced a publisher that had just started |
 | [bug-takeover-repeats-capture](bug-takeover-repeats-capture.md) | A takeover can repeat a tenth of a second (open) |
+| [bug-callers-get-false-states](bug-callers-get-false-states.md) | Callers were told "declined" and "offline" when neither was true |
+| [bug-dead-session-outlasts-restart](bug-dead-session-outlasts-restart.md) | A page kept a dead session to a restarted relay |
+| [bug-documented-steps-fail](bug-documented-steps-fail.md) | The operator's documented steps failed |
+| [bug-enrollment-names-any-address](bug-enrollment-names-any-address.md) | A stolen enrollment credential could aim clients at any address or URL |
+| [bug-late-permission-goes-live](bug-late-permission-goes-live.md) | A studio went on air at a late permission, and a guest without seeing the notice |
+| [bug-link-before-push](bug-link-before-push.md) | A link from between `manifest sign` and `manifest push` did not play |
+| [bug-link-loses-expiry-in-recovery](bug-link-loses-expiry-in-recovery.md) | A data loss lifted the limit of a subscriber's link |
+| [bug-missing-device-stays-chosen](bug-missing-device-stays-chosen.md) | A studio in Firefox lost its microphone once the chosen one was absent |
+| [bug-outdated-manifest-delays-join](bug-outdated-manifest-delays-join.md) | A viewer whose known relays had all moved joined after 3.4 s |
+| [bug-page-resumes-after-sleep](bug-page-resumes-after-sleep.md) | After a sleep, a studio went on air and a source called again |
+| [bug-recovery-redates-old-removal](bug-recovery-redates-old-removal.md) | A recovery lapsed a member whom 0.2.0 had once removed |
+| [bug-replacement-refused-between-lists](bug-replacement-refused-between-lists.md) | A replaced ticket played again after a recovery |
+| [bug-rollback-revives-removal-record](bug-rollback-revives-removal-record.md) | A rollback lapsed a readmitted member |
+| [bug-segmented-send-hides-bucket](bug-segmented-send-hides-bucket.md) | A segmented send hid a token bucket |
+| [bug-service-healthy-without-writes](bug-service-healthy-without-writes.md) | The membership service was healthy while every lapse failed |
+| [bug-unread-question-outlives-removal](bug-unread-question-outlives-removal.md) | A removed subscriber's question was listed later |
+| [bug-verdict-behind-rate-limits](bug-verdict-behind-rate-limits.md) | The verdict did not judge video behind a rate limit |
+| [bug-waiting-relay-displaces-running](bug-waiting-relay-displaces-running.md) | A waiting enrolled relay displaced a running one |
+| [bug-worker-failure-hides-files](bug-worker-failure-hides-files.md) | One caller's timestamp stopped a desk, and hid other sources' files |
 
 ## Ground work for 0.4.0
 
