@@ -12,6 +12,14 @@
 | 104 of the package's 294 links were dead | It lacked the journal, `deploy/` and the linked sources | `scripts/check-links.py` lists every file that the manual leads to, and the package gets those |
 | Copied credentials and a database belonged to root; renewals and the recovery lacked flags | The manual described commands in place of giving them | It gives them whole, and has sections on backups, upgrades and offline signing |
 
+A second model then followed the new manual, and found these in the upgrade and in repeated steps:
+
+| How it showed | Fix |
+| --- | --- |
+| Repeating the set-up's `install` listed a dropped relay again, and gateways were never restarted | `install PACKAGE` takes the nodes from `hosts.txt`, and the step restarts every service |
+| `install` overwrote edited kernel settings and an edited `--acme` | It keeps the former, and the latter if `hosts.txt` has that name |
+| `site` reported a page that it did not serve: the name had another page, an old copy hid the new scripts, or a drop-in kept the follower from the directory | It refuses each, and a relay's host too |
+
 **Method.** The manual's commands ran on Debian 12 containers with systemd 252 and sshd, each in a network namespace, with Pebble under Let's Encrypt's name. That was the first run of the units with their sandboxing, and of `cloud-init.yml`, which enrolled a relay unchanged.
 
 **Tests.** `tests/reproductions/operator/repeat-hosts-steps`, and `check_release` in `.ci/run`.
