@@ -19,3 +19,6 @@ nodes are no majority of the new roster, such as from one node to three, still b
 The expected failure `unpushed_change_from_one_to_three_nodes_blocks_no_removal` shows it.
 No rule of the client can fix it. It hears the same from a restored backup of the former only node while the two new nodes serve and are out of its reach, and its directory cannot know whether the manifest
 was copied to them. A removal that the old node confirmed would then reach no publisher.
+
+A file that `manifest sign` writes, and that a push or any sight of the new roster deletes, was considered as that evidence. It outlasts a change that the operator completes by copying the manifest to the nodes.
+A later disk snapshot of one node, which a roster of three must tolerate, could then confirm a removal alone. That trades P3 for availability in a case that the documented steps avoid, so it was rejected.
