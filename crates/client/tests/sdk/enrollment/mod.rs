@@ -235,6 +235,22 @@ fn viewers_are_not_told_of_a_relay_that_has_never_answered_at_its_address() {
     assert!(list_registrations(&network)[0].contains(&false_address));
 }
 
+/// An open bug: journal/enrollment.md, "Where the frames were lost".
+#[test]
+#[should_panic(expected = "lost frames in the stall")]
+fn viewers_lose_no_frame_while_the_listed_relays_get_no_cpu_time_for_4_s() {
+    let (mut network, _) = start_shared_broadcast(EXPIRY);
+    let listed = std::mem::take(&mut network.listed);
+    network.run_for(4000);
+    network.listed = listed;
+    network.run_for(5000);
+    let recent_time = network.now.instant - Duration::from_secs(1);
+    assert!(network.viewers.iter().all(|viewer| viewer.frames.last().unwrap().1 > recent_time));
+    for viewer in &network.viewers {
+        assert!(viewer.frames.windows(2).all(|pair| pair[1].0 == pair[0].0 + 1), "a viewer lost frames in the stall");
+    }
+}
+
 #[test]
 fn relay_enrolls_while_any_one_listed_relay_runs() {
     for running_index in 0..3 {
