@@ -70,6 +70,18 @@ each a keyframe. Its VP8 has no delay, so a call's page that sees eight pictures
 Plain VP8 was 31 and 74% frozen. It spends the bits of skipped pictures on the next, which makes further ones skip, and starts each new bitrate with a keyframe of 27 kB. So it gets
 timestamps without gaps, and four bitrates. Its first keyframe also stalled the audio for 1.5 s on one session, so a page with video opens the others at once.
 
+**A shared screen** has 3 to 10 pictures a second, so the 40 held pictures delayed it far more, as a model that tested the pages found. An H.264 encoder that looks ahead now gets 30 a second of a screen.
+With slides of 1600 × 1000 in Firefox 153, one run of 20 s each:
+
+| Rendition | Delay before | After | kbit/s before | After |
+| --- | --- | --- | --- | --- |
+| Highest | 4.2 s | 1.4 s | 363 | 482 |
+| Middle | 9.3 s | 1.4 s | 191 | 319 |
+| Lowest | 14.0 s | 2.0 s | 33 | 95 |
+
+The earlier rates lack the pictures that were still held. It costs three to ten times the encoder's CPU time, by the number of pictures. Nine further settings, among them `scalabilityMode`, `hardwareAcceleration` and `framerate`,
+left the lookahead at 40 or were refused. `firefox.test.js` has the expected failure, and `lookahead.test.js` the frame rate.
+
 ## Results
 
 [browser.md](../docs/browser.md) has today's figures. On 32 quiet cores with release builds, 20 s each, before Firefox had 24 sessions and before the changes to the start:

@@ -33,6 +33,8 @@ const MAX_RESTART_PENALTY_COUNT = 4;
 const MIN_RETURN_INTERVAL_MS = 4000;
 /** It does so below this count, at which the browser delays a handshake by about 1 s. */
 const MAX_RETURN_PENALTY_COUNT = 8;
+/** A publisher without the roster sends nothing, so it retries the roster's gateways like that up to a delay of about 4 s. */
+const MAX_REQUIRED_PENALTY_COUNT = 11;
 /** A carrier no longer works after this long without a message. */
 const SILENCE_TIMEOUT_MS = 1000;
 /** A working tunnel may lead to a relay that has lost the stream, so it does not count in this period after a frame. */
@@ -75,6 +77,7 @@ async function probeGateway(url) {
  * @property {string} url
  * @property {Bytes[]} certificateHashes The accepted certificates. If it is empty, a certificate authority decides.
  * @property {boolean} [isReturn] Whether the gateway is in the zone of a viewer that reaches no relay there.
+ * @property {boolean} [isExtra] Whether it is a further session of an open tunnel.
  * @property {(transport: WebTransport | undefined) => void} handleResult Gets `undefined` if the handshake has failed.
  */
 
@@ -127,6 +130,8 @@ export class Connector {
    * @type {{ startTime: number, nextTime: number } | undefined}
    */
   #returnSchedule;
+  /** @type {string[]} */
+  #requiredUrls = [];
   #probeSite;
 
   /** @param {() => Promise<boolean>} probeSite */
@@ -143,6 +148,16 @@ export class Connector {
   /** @param {ConnectRequest} request */
   removeRequest(request) {
     this.#requests.delete(request);
+  }
+
+  /** @param {string[]} urls The gateways without which the page can do nothing at present. They are retried like a return. */
+  setRequiredUrls(urls) {
+    if (this.#requiredUrls.length === 0) {
+      // A short pause needs no handshake.
+      const now = performance.now();
+      this.#returnSchedule = { startTime: now, nextTime: now + SILENCE_TIMEOUT_MS };
+    }
+    this.#requiredUrls = urls;
   }
 
   /** @param {"webtransport" | "websocket"} carrier */
@@ -228,8 +243,13 @@ export class Connector {
    * @param {ConnectRequest} request
    * @param {number} now
    */
-  #isReturnDue({ isReturn = false }, now) {
-    return isReturn && now >= (this.#returnSchedule?.nextTime ?? now);
+  #isReturnDue(request, now) {
+    return this.#isReturn(request) && now >= (this.#returnSchedule?.nextTime ?? now);
+  }
+
+  /** @param {ConnectRequest} request */
+  #isReturn({ url, isReturn }) {
+    return isReturn || this.#requiredUrls.includes(url);
   }
 
   /**
@@ -258,7 +278,8 @@ export class Connector {
       stallMs >= STALL_START_MS && stallMs < STALL_END_MS && this.#penaltyTimes.length < MAX_STALL_PENALTY_COUNT;
     if (hasWebTransport && !isStalled && this.#urlFailures.has(url)) {
       const intervalMs = pendingCount < MAX_RESTART_PENALTY_COUNT ? RESTART_INTERVAL_MS : BACKGROUND_INTERVAL_MS;
-      const mayReturn = this.#isReturnDue(request, now) && pendingCount < MAX_RETURN_PENALTY_COUNT;
+      const maxCount = request.isReturn ? MAX_RETURN_PENALTY_COUNT : MAX_REQUIRED_PENALTY_COUNT;
+      const mayReturn = this.#isReturnDue(request, now) && pendingCount < maxCount;
       return elapsedMs >= intervalMs || mayReturn || (stallMs >= STALL_START_MS && this.#takeProbePermit(url, now));
     }
     if (elapsedMs >= OFFLINE_INTERVAL_MS) {
@@ -335,14 +356,18 @@ export class Connector {
    * @param {ConnectRequest} request
    * @param {number} now
    */
-  #startHandshake({ url, certificateHashes, isReturn }, now) {
+  #startHandshake(request, now) {
+    const { url, certificateHashes, isExtra } = request;
     const serverCertificateHashes = certificateHashes.map((value) => ({ algorithm: "sha-256", value }));
     const options = certificateHashes.length > 0 ? { serverCertificateHashes } : undefined;
     const transport = new WebTransport(url, options);
     const handshake = { url, transport, readyTime: Infinity, isRedundant: false };
     this.#handshakes.add(handshake);
-    this.#lastStartTime = now;
-    if (isReturn) {
+    // A working tunnel replaces its idle sessions, which would postpone the retries of failed gateways for good.
+    if (!isExtra || this.#urlFailures.has(url)) {
+      this.#lastStartTime = now;
+    }
+    if (this.#isReturn(request)) {
       const startTime = this.#returnSchedule?.startTime ?? now;
       this.#returnSchedule = { startTime, nextTime: now + Math.max((now - startTime) / 2, MIN_RETURN_INTERVAL_MS) };
     }
@@ -380,7 +405,7 @@ export class Connector {
     const request = [...this.#requests.keys()].find((request) => request.url === url);
     if (request) {
       this.#requests.delete(request);
-      if (request.isReturn && transport) {
+      if (this.#isReturn(request) && transport) {
         this.#returnSchedule = undefined;
       }
       request.handleResult(transport);

@@ -45,10 +45,11 @@ export const uplinkPlan = { hasVideo: false };
  * @param {Bytes[]} certificateHashes
  * @param {TunnelListener} listener
  * @param {boolean} [isUplink] Whether the tunnel may have to send at a high rate from one moment to the next.
+ *   If it is undefined, `uplinkPlan` decides.
  * @param {boolean} [isReturn] Whether it leads back into a viewer's zone.
  * @returns {Tunnel}
  */
-export function openTunnel(url, certificateHashes, listener, isUplink = false, isReturn = false) {
+export function openTunnel(url, certificateHashes, listener, isUplink, isReturn = false) {
   try {
     return url.startsWith("https:")
       ? openStripedTunnel(url, certificateHashes, listener, isUplink, isReturn)
@@ -68,7 +69,7 @@ export function openTunnel(url, certificateHashes, listener, isUplink = false, i
  */
 function openStripedTunnel(url, certificateHashes, listener, isUplink, isReturn) {
   const handleOpened = () => (isUplink && addSessions(MAX_SESSION_COUNT), listener.handleOpened());
-  const main = openWebTransport({ url, certificateHashes, isReturn }, { ...listener, handleOpened }, false);
+  const main = openWebTransport({ url, certificateHashes, isReturn }, { ...listener, handleOpened });
   /** @type {Set<Session>} */
   const extraSessions = new Set();
   /** @type {Session[]} */
@@ -95,7 +96,7 @@ function openStripedTunnel(url, certificateHashes, listener, isUplink, isReturn)
         }
       },
     };
-    const session = openWebTransport({ url, certificateHashes }, extraListener, true);
+    const session = openWebTransport({ url, certificateHashes, isExtra: true }, extraListener);
     extraSessions.add(session);
   };
   const addSessions = (/** @type {number} */ totalCount) =>
@@ -103,15 +104,15 @@ function openStripedTunnel(url, certificateHashes, listener, isUplink, isReturn)
   return {
     send(message) {
       const now = performance.now();
+      const hasVideo = uplinkPlan.hasVideo && isUplink !== false;
       periodLength += message.length;
       if (now >= periodEnd) {
         // A handshake fills at most one period.
         busyPeriodCount = periodLength >= MIN_STRIPED_LENGTH ? busyPeriodCount + 1 : 0;
-        if (busyPeriodCount >= 2 || (uplinkPlan.hasVideo && periodLength >= MIN_CALL_LENGTH)) {
+        if (busyPeriodCount >= 2 || (hasVideo && periodLength >= MIN_CALL_LENGTH)) {
           lastBusyTime = now;
           const isFirefoxVideo =
-            (uplinkPlan.hasVideo || periodLength >= MIN_VIDEO_LENGTH) &&
-            globalThis.navigator?.userAgent.includes("Firefox/");
+            (hasVideo || periodLength >= MIN_VIDEO_LENGTH) && globalThis.navigator?.userAgent.includes("Firefox/");
           addSessions(isFirefoxVideo ? MAX_FIREFOX_SESSION_COUNT : MAX_SESSION_COUNT);
         } else if (!isUplink && now >= lastBusyTime + STRIPING_TIMEOUT_MS) {
           closeExtraSessions();
@@ -120,7 +121,7 @@ function openStripedTunnel(url, certificateHashes, listener, isUplink, isReturn)
       }
       if (
         busyPeriodCount === 0 &&
-        periodLength < (uplinkPlan.hasVideo ? MIN_CALL_LENGTH : MIN_STRIPED_LENGTH) &&
+        periodLength < (hasVideo ? MIN_CALL_LENGTH : MIN_STRIPED_LENGTH) &&
         message.length > MAX_KEEPALIVE_LENGTH
       ) {
         return main.send(message);
@@ -142,10 +143,9 @@ function openStripedTunnel(url, certificateHashes, listener, isUplink, isReturn)
 /**
  * @param {Omit<ConnectRequest, "handleResult">} target
  * @param {TunnelListener} listener
- * @param {boolean} isExtra Such a session may end by its idle timeout, which says nothing about the gateway.
  * @returns {Session}
  */
-function openWebTransport(target, listener, isExtra) {
+function openWebTransport(target, listener) {
   /** @type {WebTransport | undefined} */
   let transport;
   /** @type {WritableStreamDefaultWriter | undefined} */
@@ -154,7 +154,8 @@ function openWebTransport(target, listener, isExtra) {
   let pendingCount = 0;
   let isClosed = false;
   const handleSessionEnd = () => {
-    if (!isClosed && !isExtra) {
+    // A further session may end by its idle timeout, which says nothing about the gateway.
+    if (!isClosed && !target.isExtra) {
       connector.recordLostSession(target.url);
     }
     listener.handleClosed();

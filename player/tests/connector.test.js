@@ -7,6 +7,8 @@ import { setImmediate } from "node:timers/promises";
 import { Connector } from "../src/connector.js";
 import { connector as pageConnector, openTunnel } from "../src/tunnels.js";
 
+const WORKING_URL = "https://working.invalid/";
+
 /** @param {number} failureCount */
 function getThrottleMs(failureCount) {
   return Math.min(10 * 2 ** (failureCount - 2), 60_000);
@@ -17,6 +19,7 @@ function getThrottleMs(failureCount) {
  * from the end of the outage to a session.
  * @param {import("node:test").TestContext} context
  * @param {{ outageMs: number, isSiteReachable?: boolean, hasTunnel?: boolean, hostCount?: number, isReturn?: boolean,
+ *   isRequired?: boolean, hasExtraSessions?: boolean,
  *   hasFrames?: (timeMs: number) => boolean, acceptsWebSocket?: (timeMs: number) => boolean }} options
  */
 async function simulateOutage(context, options) {
@@ -24,8 +27,12 @@ async function simulateOutage(context, options) {
   let [now, failureCount, resumeTime] = [0, 0, Infinity];
   const clock = context.mock.method(performance, "now", () => now);
   class FakeWebTransport {
-    ready = now < outageMs ? Promise.reject(new Error(`failure ${++failureCount}`)) : Promise.resolve();
     closed = new Promise(() => {});
+    /** @param {string} url */
+    constructor(url) {
+      const hasFailed = now < outageMs && url !== WORKING_URL;
+      this.ready = hasFailed ? Promise.reject(new Error(`failure ${++failureCount}`)) : Promise.resolve();
+    }
   }
   class FakeWebSocket extends EventTarget {
     constructor() {
@@ -39,7 +46,13 @@ async function simulateOutage(context, options) {
   const idleUrls = hostCount
     ? Array.from({ length: hostCount }, (_, index) => `https://gateway-${index}.invalid/`)
     : [1, 2, 3, 4].map((port) => `https://gateway.invalid:${port}/`);
+  if (options.isRequired) {
+    connector.setRequiredUrls([...idleUrls]);
+  }
   for (; resumeTime === Infinity && now < outageMs + 100_000; now += 50) {
+    if (options.hasExtraSessions && now % 15_000 === 0) {
+      connector.addRequest({ url: WORKING_URL, certificateHashes: [], isExtra: true, handleResult() {} });
+    }
     if (hasTunnel) {
       connector.recordMessage("webtransport");
     }
@@ -117,6 +130,24 @@ test("a page that plays from another zone returns to its own within half of the 
     const { resumeMs } = await simulateOutage(context, options);
     assert.ok(resumeMs < outageMs / 2, `${resumeMs} ms after ${outageMs} ms`);
   }
+});
+
+test("a paused publisher returns to the roster within about half of the outage", async (context) => {
+  for (const outageMs of [8000, 12_000, 35_000, 50_000]) {
+    const { resumeMs } = await simulateOutage(context, { outageMs, hasTunnel: true, hostCount: 2, isRequired: true });
+    assert.ok(resumeMs < outageMs / 2 + 3000, `${resumeMs} ms after ${outageMs} ms`);
+  }
+});
+
+test("expected failure: a paused publisher returns within 3 s to a roster without TCP", async (context) => {
+  const options = { outageMs: 45_000, hasTunnel: true, hostCount: 2, isRequired: true };
+  assert.ok((await simulateOutage(context, options)).resumeMs > 3000, "the bug no longer shows");
+});
+
+test("the further sessions of a working tunnel postpone no retry of a failed gateway", async (context) => {
+  const options = { outageMs: 15_000, hasTunnel: true, hostCount: 1, hasExtraSessions: true };
+  const { resumeMs } = await simulateOutage(context, options);
+  assert.ok(resumeMs < 10_000, `${resumeMs} ms`);
 });
 
 test("a zone that stays dead delays a later failover by less than 3 s", async (context) => {

@@ -11,7 +11,7 @@ import { StudioPage, startStudioCluster } from "./studio-page.js";
 const browser = await launchChromium(REPORTER);
 after(() => browser.close());
 
-test("no field lets the browser write its contents to the profile", async (context) => {
+test("no field lets the browser write its contents to the profile, and no page is sent to a translator or a spell checker", async (context) => {
   const cluster = await startStudioCluster(context);
   const desk = (await CallPage.openDesk(browser, cluster)).closeAfter(context);
   const studio = (await StudioPage.openStudio(browser, cluster)).closeAfter(context);
@@ -20,6 +20,11 @@ test("no field lets the browser write its contents to the profile", async (conte
   for (const { page } of [desk, studio, source]) {
     const fields = page.locator(":is(input, textarea):not([autocomplete=off])");
     assert.deepEqual(await fields.evaluateAll((fields) => fields.map(({ id }) => id)), []);
+  }
+  const player = (await CallPage.open(browser, await cluster.createLink("ada"))).closeAfter(context);
+  for (const { page } of [desk, studio, source, player]) {
+    const isSent = (/** @type {HTMLElement[]} */ elements) => elements.some((it) => it.translate || it.spellcheck);
+    assert.equal(await page.locator("body, body :is(input, textarea, p, ol, ul)").evaluateAll(isSent), false);
   }
 });
 

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setImmediate } from "node:timers/promises";
 
-import { connector, openTunnel } from "../src/tunnels.js";
+import { connector, openTunnel, uplinkPlan } from "../src/tunnels.js";
 
 test("only a busy tunnel or an uplink has further sessions, and it passes over one that is held back", async (context) => {
   let now = 0;
@@ -65,6 +65,13 @@ test("only a busy tunnel or an uplink has further sessions, and it passes over o
     [false, ...Array(7).fill(true)],
   );
   tunnel.close();
+
+  // A studio's camera adds no session to the tunnel of a roster node.
+  [sessions.length, uplinkPlan.hasVideo] = [0, true];
+  tunnel = openTunnel("https://roster.example.net/", [], listener, false);
+  assert.equal((await sendDatagrams(80, 2000)).length, 1);
+  tunnel.close();
+  uplinkPlan.hasVideo = false;
 
   // An uplink has its sessions at once. Short datagrams keep them open, and what may be a handshake takes the main one.
   sessions.length = 0;

@@ -56,7 +56,6 @@ export const CHAT_MARKUP = /* HTML */ `
         aria-label="Message"
         placeholder="Message"
         autocomplete="off"
-        spellcheck="false"
         dir="auto"
       ></textarea>
       <button id="chat-send">Send</button>

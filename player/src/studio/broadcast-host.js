@@ -9,6 +9,7 @@ import { followManifest } from "../call/manifest-refresh.js";
 import { Driver } from "../driver.js";
 import { Uplink } from "../media/uplink.js";
 import { postEvents } from "../rpc.js";
+import { connector } from "../tunnels.js";
 import { BitrateBudget } from "./bitrate-budget.js";
 import { RenditionEncoder } from "./renditions.js";
 
@@ -20,6 +21,7 @@ const END_TIMEOUT_MS = 3000;
 const VACANCY_TIMEOUT_MS = 2500;
 /** No picture is captured while the link is this far behind. It exceeds the time for a keyframe of each rendition. */
 const MAX_BACKLOG_MS = 500;
+const STATES_WITHOUT_ROSTER = ["starting", "paused"];
 
 export class BroadcastHost {
   /** @type {Publisher | undefined} */
@@ -195,6 +197,9 @@ export class BroadcastHost {
         return (this.#carrier = event.name);
       case "publisherState":
         this.#state = event;
+        connector.setRequiredUrls(
+          STATES_WITHOUT_ROSTER.includes(event.name) ? (this.#publisher?.listRosterUrls() ?? []) : [],
+        );
         this.#standbyTime = event.name === "standby" ? performance.now() : Infinity;
         if (event.isEnded) {
           this.#setHasProgram(false);

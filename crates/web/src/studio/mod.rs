@@ -93,6 +93,13 @@ impl Publisher {
         relays.iter().flat_map(Reachable::list_gateways).any(|gateway| gateway.url == url)
     }
 
+    /// Returns the URLs of the roster's gateways.
+    #[wasm_bindgen(js_name = listRosterUrls)]
+    pub fn list_roster_urls(&self) -> Vec<String> {
+        let nodes = self.node.trust().manifest().map_or(&[][..], |manifest| &manifest.roster);
+        nodes.iter().flat_map(Reachable::list_gateways).map(|gateway| gateway.url.clone()).collect()
+    }
+
     /// Replaces the channel's running publisher.
     #[wasm_bindgen(js_name = takeOver)]
     pub fn take_over(&mut self) {
