@@ -198,7 +198,8 @@ impl ViewerNode {
 
     fn update_max_rendition(&mut self) {
         let selector = &self.connection.selector;
-        let Some(rendition) = self.renditions.update_max_rendition(selector.active_links().count()) else { return };
+        let (link_count, has_played) = (selector.active_links().count(), self.last_frame.is_some());
+        let Some(rendition) = self.renditions.update_max_rendition(link_count, has_played) else { return };
         for link in selector.active_links() {
             self.connection.endpoint.send(link, &Message::SetMaxRendition(rendition));
         }

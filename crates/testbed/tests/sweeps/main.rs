@@ -13,6 +13,7 @@ mod questions;
 mod renditions;
 mod scenarios;
 mod standby_sessions;
+mod video;
 mod zones;
 
 use std::collections::BTreeMap;

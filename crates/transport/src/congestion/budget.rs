@@ -12,13 +12,12 @@ use super::allocation::{CapMode, VideoRequest, allocate_steps, sum_step_rates};
 use super::episode::Episode;
 use super::remote_budget::RemoteBudget;
 use super::shared_limit::{Demand, EgressDemands, SharedLimit};
-use super::votes::{OVERLOAD_DURATION, UPDATE_INTERVAL, VOTE_DECAY, VOTE_WINDOW, Vote, get_growth};
+use super::tally::Tally;
+use super::votes::{OVERLOAD_DURATION, UPDATE_INTERVAL, VOTE_WINDOW, Vote, get_growth};
 use super::{Controller, TARGET_DELAY_S};
 
-/// An overload needs this many links with media, this mean vote, and this many standard deviations of random votes.
+/// An overload needs this many links with media.
 const MIN_LINK_COUNT: usize = 10;
-const MIN_MEAN_VOTE: f64 = 0.3;
-const MIN_DEVIATION_COUNT: f64 = 4.0;
 /// The first votes for an overload lower the budget only if the mean queue delay exceeds this.
 const MAX_TRIAL_DELAY_S: f64 = 0.3;
 /// A decrease leaves room to drain the queue in this time.
@@ -70,14 +69,6 @@ pub struct ViewerRates {
     pub sought_video: f64,
     /// Whether a limit of the whole endpoint leaves a link without video.
     pub withholds_lowest_video: bool,
-}
-
-/// Exponentially decayed sums over votes, each multiplied by its duration.
-#[derive(Default)]
-struct Tally {
-    count: f64,
-    sum: f64,
-    variance: f64,
 }
 
 pub struct EgressBudget {
@@ -232,10 +223,7 @@ impl EgressBudget {
             return;
         }
         self.episode.record_vote(&vote);
-        let duration_s = f64::from(vote.duration_s);
-        self.tally.count += duration_s;
-        self.tally.sum += duration_s * f64::from(vote.weight);
-        self.tally.variance += (duration_s * f64::from(vote.weight.signum())).powi(2);
+        self.tally.record_vote(&vote);
     }
 
     pub fn record_send(&mut self, now: Instant, length: usize) {
@@ -256,10 +244,7 @@ impl EgressBudget {
         }
         // An owner that limits the video triggers the updates.
         self.next_update = now + if self.video_limit.is_some() { 2 * UPDATE_INTERVAL } else { UPDATE_INTERVAL };
-        let Tally { count, sum, variance } = self.tally;
-        self.has_overload_votes = sum > (count * MIN_MEAN_VOTE).max(MIN_DEVIATION_COUNT * variance.sqrt());
-        let weight = if self.has_overload_votes { 0.0 } else { 1.0 - VOTE_DECAY };
-        self.tally = Tally { count: count * weight, sum: sum * weight, variance: variance * weight * weight };
+        self.has_overload_votes = self.tally.poll_overload();
         let has_limit = self.limit.is_some() || self.video_limit.is_some() || self.spare_rate.is_finite();
         has_limit || self.has_capped_links || self.has_overload_votes
     }
@@ -271,7 +256,9 @@ impl EgressBudget {
             let delay_s = links.iter().map(|(_, link)| link.voter.last_delay_s).sum::<f64>() / links.len() as f64;
             tracing::debug!(delivery_rate, demand, delay_s, "the links voted for an overload");
             let is_first = now >= self.recovery_end && self.learned_rate.is_infinite();
-            self.episode.record_decrease(now, is_first, delay_s > TARGET_DELAY_S);
+            let base_rate: f64 = links.iter().map(|(_, link)| link.get_video_request(now).base_rate).sum();
+            let has_bottleneck = delay_s > TARGET_DELAY_S && delivery_rate * BOTTLENECK_SHARE > base_rate;
+            self.episode.record_decrease(now, is_first, has_bottleneck);
             // Fewer datagrams may suffice. Behind a long queue the links have tried that by themselves.
             if self.is_overloaded(now) || delay_s > MAX_TRIAL_DELAY_S {
                 let bottleneck_rate = delivery_rate.min(demand).min(self.learned_rate);

@@ -3,6 +3,8 @@
 //! A period of heavy loss causes the same votes as the overflow of a short queue, but ends by itself. A budget grows slowly,
 //! so the video would return many seconds later. The first decreases of an **episode** without queue delay are therefore
 //! undone once the loss has ended. A bottleneck then overflows once more, and that decrease stands.
+//!
+//! The same applies to a delay behind which little more than layer 0 arrives. Once that has ended, so has its cause.
 
 use std::time::Duration;
 
@@ -15,12 +17,19 @@ use super::votes::{UPDATE_INTERVAL, VOTE_DECAY, Vote};
 /// Every link has reported on packets that were sent after a decrease within this time.
 const UNDO_DELAY: Duration = UPDATE_INTERVAL.saturating_mul(3);
 
+/// Returns whether `lost_count` exceeds `MAX_LINK_LOSS` by more than runs of losses explain.
+pub fn is_heavy_loss(lost_count: f64, expected_count: f64) -> bool {
+    lost_count > expected_count * MAX_LINK_LOSS + 2.0 * expected_count.sqrt()
+}
+
 /// The loss of all links of a budget since its last decrease.
 #[derive(Default)]
 pub struct Episode {
     /// Exponentially decayed sums over packets.
     expected_count: f64,
     lost_count: f64,
+    /// The same for the packets that met a queue.
+    queued_count: f64,
     /// The earliest undo, unless this episode has had one.
     undo_time: Option<Instant>,
 }
@@ -29,23 +38,25 @@ impl Episode {
     pub fn record_vote(&mut self, vote: &Vote) {
         self.expected_count += vote.expected_count;
         self.lost_count += vote.lost_count;
+        self.queued_count += if vote.has_queue { vote.expected_count } else { 0.0 };
     }
 
-    /// Records a decrease at `now`, which starts an episode if it `is_first`. It stands if the path `has_queue`.
-    pub fn record_decrease(&mut self, now: Instant, is_first: bool, has_queue: bool) {
-        let undo_time = (!has_queue && (is_first || self.undo_time.is_some())).then_some(now + UNDO_DELAY);
+    /// Records a decrease at `now`, which starts an episode if it `is_first`. It stands if the path `has_bottleneck`.
+    pub fn record_decrease(&mut self, now: Instant, is_first: bool, has_bottleneck: bool) {
+        let undo_time = (!has_bottleneck && (is_first || self.undo_time.is_some())).then_some(now + UNDO_DELAY);
         *self = Self { undo_time, ..Self::default() };
     }
 
-    /// Returns whether the loss exceeds `MAX_LINK_LOSS` by more than runs of losses explain.
     pub fn has_heavy_loss(&self) -> bool {
-        self.lost_count > self.expected_count * MAX_LINK_LOSS + 2.0 * self.expected_count.sqrt()
+        is_heavy_loss(self.lost_count, self.expected_count)
     }
 
     /// Returns whether the budget undoes its decreases now. Call it in each update without a decrease.
     pub fn poll_undo(&mut self, now: Instant) -> bool {
         // The margin is two standard deviations of a loss of 50%, because an episode has only one undo.
-        let is_clear = self.lost_count + self.expected_count.sqrt() < self.expected_count * HEAVY_LOSS;
+        let is_clear = self.lost_count + self.expected_count.sqrt() < self.expected_count * HEAVY_LOSS
+            && self.queued_count < self.expected_count / 2.0;
+        self.queued_count *= 1.0 - VOTE_DECAY;
         self.expected_count *= 1.0 - VOTE_DECAY;
         self.lost_count *= 1.0 - VOTE_DECAY;
         self.undo_time.take_if(|time| is_clear && now >= *time).is_some()

@@ -8,6 +8,8 @@ pub const MAX_LINK_LOSS: f64 = 0.25;
 /// Assumed with the weight of `PRIOR_COUNT` packets, so that a new link protects its first messages.
 const PRIOR_LOSS: f64 = 0.1;
 const PRIOR_COUNT: f64 = 10.0;
+/// Fewer packets can pass a link with `MAX_LINK_LOSS` in runs without any loss.
+const MIN_MEASURED_COUNT: f64 = 60.0;
 /// The memory of the link's own loss.
 const LOSS_WINDOW_S: f64 = 4.0;
 const OVERFLOW_WINDOW_S: f64 = 1.0;
@@ -105,7 +107,9 @@ impl LossEstimator {
         let deviation_count = if is_suspect { CUT_BURST_DEVIATION_COUNT } else { OVERFLOW_DEVIATION_COUNT };
         let is_repeated = std::mem::replace(&mut self.had_outage, sample.has_outage);
         let is_outage = sample.has_outage && !is_repeated && !has_tail && sample.max_delay_s <= TARGET_DELAY_S;
-        if !is_outage && excess_count > deviation_count * (self.link_loss * expected + 1.0).sqrt() {
+        let is_young = self.baseline.expected < MIN_MEASURED_COUNT && !is_suspect;
+        let own_loss = if is_young { MAX_LINK_LOSS } else { self.link_loss };
+        if !is_outage && excess_count > deviation_count * (own_loss * expected + 1.0).sqrt() {
             return Some(((1.0 - lost / expected) / (1.0 - self.link_loss)).clamp(0.0, 1.0));
         }
         self.recent = recent;
@@ -156,6 +160,16 @@ mod tests {
         let mut estimator = LossEstimator::default();
         assert_eq!([(); 2].map(|()| estimator.detect_overflow(&sample).is_some()), [false, true]);
         assert!(LossEstimator::default().detect_overflow(&Sample { tail_loss_count: 2.0, ..sample }).is_some());
+    }
+
+    #[test]
+    fn run_of_losses_is_an_overflow_only_on_a_link_that_has_measured_less() {
+        for (clean_sample_count, is_expected) in [(1, false), (10, true)] {
+            let mut estimator = LossEstimator::default();
+            (0..clean_sample_count).for_each(|_| _ = estimator.detect_overflow(&create_sample(0.0, 0.0)));
+            estimator.restart_test();
+            assert_eq!(estimator.detect_overflow(&create_sample(24.0, 0.0)).is_some(), is_expected);
+        }
     }
 
     #[test]

@@ -21,6 +21,7 @@ mod sample;
 mod send_interval;
 mod shaper;
 mod shared_limit;
+mod tally;
 #[cfg(test)]
 mod tests;
 mod votes;
@@ -132,8 +133,8 @@ pub(crate) struct Controller {
     audio_path: AudioPath,
     /// The pacing rate while the link carries only a call's audio.
     audio_rate: Option<f64>,
-    /// Only a call's link uses these.
     shaper: ShaperDetector,
+    /// Only a call's link uses this.
     overshoot: OvershootGuard,
 }
 
@@ -394,12 +395,18 @@ impl Controller {
             self.loss.discard_recent_samples();
             self.loss.halve_link_loss();
         }
+        self.shaper.record_sample(&sample);
         if config.is_interactive {
-            self.shaper.record_sample(&sample);
             let lacks_video = self.layers.is_base_layer_only() && self.layers.is_lowered();
             if let Some(rate) = self.shaper.get_max_probe_rate().filter(|_| lacks_video) {
                 self.bucket.apply_ceiling(rate);
             }
+        }
+        // A token bucket passes trains at any rate too, and video that flows would empty it at once.
+        let may_end = self.layers.is_base_layer_only() && !self.shaper.has_bucket();
+        if may_end && change == bucket::Change::None && self.bucket.discard_ended_bottleneck(&sample) {
+            tracing::debug!("the link's bottleneck has ended");
+            self.layers.restart_probes(now);
         }
         // A link without media has too few trains to tell a shared queue from a narrow path.
         let has_shared_queue = sample.has_shared_queue() && self.get_source_rate() > 0.0;

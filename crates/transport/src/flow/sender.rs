@@ -267,21 +267,24 @@ impl FlowSender {
     }
 
     /// Discards the blocks whose first burst ended before `min_repair_start`. One whose repair the pacer still holds
-    /// back, or has sent since then, gets up to `burst_allowance` more.
-    pub fn expire_blocks(&mut self, min_repair_start: Instant, burst_allowance: Duration) {
+    /// back, or has sent since then, gets up to `burst_allowance` more. Returns the first and the last discarded position.
+    pub fn expire_blocks(&mut self, min_repair_start: Instant, burst_allowance: Duration) -> Option<[u64; 2]> {
         if self.earliest_repair_start >= min_repair_start {
-            return;
+            return None;
         }
         let is_expired = |block: &SentBlock| {
             let is_in_repair =
                 block.answer_count > 0 && (block.get_due_count() > 0 || block.last_sent >= min_repair_start);
             block.repair_start + if is_in_repair { burst_allowance } else { Duration::ZERO } < min_repair_start
         };
-        while self.blocks.front().is_some_and(is_expired) {
+        let mut positions: Option<[u64; 2]> = None;
+        while let Some(&SentBlock { position, .. }) = self.blocks.front().filter(|block| is_expired(block)) {
+            positions.get_or_insert([position; 2])[1] = position;
             self.remove_oldest_block();
         }
         self.earliest_repair_start =
             self.blocks.iter().map(|block| block.repair_start).fold(Instant::MAX, Instant::min);
+        positions
     }
 
     /// Returns the position of the oldest block.
