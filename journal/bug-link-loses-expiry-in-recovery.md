@@ -14,6 +14,7 @@ The same tester then got such a link after an unnoticed rollback, because lists 
 
 The same tester found that one link request under 0.4.0 lifted the limit for good, because that release recorded its links like an administrator's tickets. Such a link is now returned only while the ticket is valid, and a replacement does not inherit its expiry
 (`link_of_release_0_4_does_not_extend_the_limit_of_later_ones`). Ignoring those records lost: it changed every imported member's link at the upgrade. The records of an earlier credential of 0.4.0's service look like an administrator's.
+A later tester found that a link which 0.4.0 had replaced had no limit at all. `sync` now recognizes that release's replacements too (`link_that_release_0_4_has_replaced_keeps_the_limit_of_its_ticket`), unless its own `sync` has erased the expiry.
 
 **Cost.** After a loss, each `sync` writes one or two entries again for each member whose ticket is older than the loss. If the issuer's list is lost too, such a member needs an activation or a new ticket.
 

@@ -25,3 +25,10 @@ are cut off together, until that publisher's view expires. Partitions of the old
 as exact as a round trip, so that would drop the first keyframe of an ordinary restart.
 
 **Test.** `takeover_from_a_live_publisher_repeats_no_capture`. Six of its 12 seeds fail without the fix.
+
+## Open: a pipe's backlog
+
+A model that tested the fix gave two `publish --input - --input-mode live` the same frames. Viewers got the successor's whole start twice: 0.4 s at a round trip of 40 ms, and 1.3 s at 400 ms. With `udp://`, and for a standby, nothing was repeated.
+
+The command sends what waits in its pipe at its start. Dropping that when it replaces a publisher would be no fix: the roster shows a crashed predecessor as live for a second, and a restarted encoder's backlog has its only keyframe,
+so each restart would freeze the video until the next. And an encoder's own delay would still be repeated. `publisher_that_replaces_a_live_one_repeats_nothing_of_their_shared_pipe` is expected to fail.

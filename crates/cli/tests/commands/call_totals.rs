@@ -317,3 +317,26 @@ fn input_without_a_supported_stream_is_a_failure() {
     caller.assert_exit(2);
     caller.wait_for_stderr("supported codec");
 }
+
+/// The input that waits in a publisher's pipe at its start may be a new encoder's only keyframe, so it is sent.
+#[test]
+#[should_panic(expected = "a frame arrives twice")]
+fn publisher_that_replaces_a_live_one_repeats_nothing_of_their_shared_pipe() {
+    const PUBLISH: &str = "publish --input - --input-mode live";
+    let cluster = Cluster::start(1, 1);
+    let mut predecessor = cluster.spawn_process(PUBLISH);
+    write_frames(&mut predecessor, 0..1);
+    predecessor.wait_for_state("live");
+    let viewer = cluster.start_viewer("ada", "--output -");
+    let count_frames = |index| viewer.get_stdout().chunks(FRAME_LENGTH).filter(|it| *it == encode_frame(index)).count();
+    let write_until_received = |publisher: &mut Process, index| {
+        wait_until(|| (write_frames(publisher, index..index + 1), count_frames(index) > 0).1, || viewer.get_stderr())
+    };
+    write_until_received(&mut predecessor, 1);
+    write_frames(&mut predecessor, 2..3);
+    write_until_received(&mut predecessor, 3);
+    let mut successor = cluster.spawn_process(PUBLISH);
+    write_frames(&mut successor, 2..3);
+    write_until_received(&mut successor, 4);
+    assert!(count_frames(2) < 2, "a frame arrives twice");
+}

@@ -251,3 +251,32 @@ fn reissue_in_another_directory_gives_no_secret_to_a_subscriber_with_an_own_key(
     other.run_command("subscriber readmit ada@example.org --channel news");
     other.run_command("subscriber add ada@example.org --channel news --reissue");
 }
+
+#[test]
+fn reissue_does_not_return_to_a_key_that_another_directory_has_changed() {
+    let cluster = Cluster::start(1, 1);
+    let other = cluster.copy_files();
+    let keys = ["old", "new"].map(|name| cluster.run_command(&format!("key create {name}.key")).trim().to_owned());
+    const ADD: &str = "subscriber add ada@example.org --channel news";
+    cluster.run_command(&format!("{ADD} --public-key {}", keys[0]));
+    other.run_command(&format!("{ADD} --reissue --public-key {}", keys[1]));
+    cluster.assert_failure(&format!("{ADD} --reissue"), 2, "--public-key");
+    other.run_command(&format!("{ADD} --reissue"));
+    cluster.run_command(&format!("{ADD} --reissue --public-key {}", keys[0]));
+    cluster.run_command(&format!("{ADD} --reissue"));
+    other.assert_failure(&format!("{ADD} --reissue"), 2, "--public-key");
+}
+
+#[test]
+fn malformed_address_in_an_unselected_row_stops_a_removal() {
+    let cluster = Cluster::start(1, 1);
+    cluster.run_command("subscriber add ada@example.org --channel news");
+    for cell in ["ada@example.org\u{200b}", "'ada@example.org'"] {
+        cluster.write_file("members.csv", format!("email,status\nada@example.org,cancelled\n{cell},active\n"));
+        cluster.assert_failure(
+            "subscriber remove --file members.csv --where status=cancelled --channel news",
+            2,
+            "row 3",
+        );
+    }
+}

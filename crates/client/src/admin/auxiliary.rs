@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use blindrelay_proto::id::{hash_parts, truncate};
-use blindrelay_proto::{Serial, StreamId, SubscriberId, Trust, UnixTime, VerifyingKey};
+use blindrelay_proto::{PublicIdentity, Serial, StreamId, SubscriberId, Trust, UnixTime, VerifyingKey};
 use blindrelay_roster::tables::{Table, get_issuer_id};
 use blindrelay_roster::{Register, SubscriberState};
 use futures_util::future::try_join_all;
@@ -14,6 +14,8 @@ use super::roster::RosterClient;
 
 /// A member of every set that is not empty. Reading it is faster than the listing of an empty set.
 const SENTINEL: SubscriberId = SubscriberId([0; 16]);
+/// The bits of a key's version that identify the key. The higher ones count the subscriber's keys.
+const FINGERPRINT_MASK: u32 = (1 << 20) - 1;
 const HALF_ID_LENGTH: usize = 8;
 
 /// An ID in [`Table::Issuers`], and the expiry of its links.
@@ -128,6 +130,44 @@ impl RosterClient {
         let ids = subscribers.iter().map(|(id, _)| *id).collect();
         let values = self.read_registers(timeout, Table::OwnKeys.get_id(channel), ids).await?;
         Ok(subscribers.into_iter().zip(values).map(|((_, serial), value)| value.revoked_serial >= serial).collect())
+    }
+
+    /// Records that each of `keys` is its subscriber's current own key.
+    pub async fn record_current_keys(
+        &self,
+        timeout: Duration,
+        channel: StreamId,
+        keys: &[(SubscriberId, PublicIdentity)],
+    ) -> Result<(), AdminError> {
+        let values = self.read_key_versions(timeout, channel, keys).await?;
+        let changed = keys.iter().zip(values).filter(|((_, key), value)| *value == 0 || !has_fingerprint(*value, key));
+        let entries = changed.map(|((id, key), value)| {
+            let version = (value | FINGERPRINT_MASK).saturating_add(1) & !FINGERPRINT_MASK;
+            (get_version_key(*id), create_value(version | get_fingerprint(key)))
+        });
+        self.merge_registers(timeout, Table::OwnKeys.get_id(channel), entries.collect()).await
+    }
+
+    /// Returns whether [`record_current_keys`](Self::record_current_keys) has replaced each of `keys` with another.
+    pub async fn check_replaced_keys(
+        &self,
+        timeout: Duration,
+        channel: StreamId,
+        keys: &[(SubscriberId, PublicIdentity)],
+    ) -> Result<Vec<bool>, AdminError> {
+        let values = self.read_key_versions(timeout, channel, keys).await?;
+        Ok(keys.iter().zip(values).map(|((_, key), value)| value > 0 && !has_fingerprint(value, key)).collect())
+    }
+
+    async fn read_key_versions(
+        &self,
+        timeout: Duration,
+        channel: StreamId,
+        keys: &[(SubscriberId, PublicIdentity)],
+    ) -> Result<Vec<u32>, AdminError> {
+        let ids = keys.iter().map(|(id, _)| get_version_key(*id)).collect();
+        let values = self.read_registers(timeout, Table::OwnKeys.get_id(channel), ids).await?;
+        Ok(values.into_iter().map(|value| value.revoked_serial.0).collect())
     }
 
     /// Records `links`, each a canonical ID and one of its aliases.
@@ -264,6 +304,19 @@ impl RosterClient {
         }
         Ok(renewals)
     }
+}
+
+fn get_version_key(id: SubscriberId) -> SubscriberId {
+    SubscriberId(truncate(&hash_parts("blindrelay own key version", &[&id.0])))
+}
+
+fn get_fingerprint(key: &PublicIdentity) -> u32 {
+    let hash = hash_parts("blindrelay own key", &[&key.signing.0, &key.exchange.0]);
+    u32::from_be_bytes(truncate(&hash)) & FINGERPRINT_MASK
+}
+
+fn has_fingerprint(version: u32, key: &PublicIdentity) -> bool {
+    version & FINGERPRINT_MASK == get_fingerprint(key)
 }
 
 /// The aliases that administrators have recorded, by the first half of the canonical ID.

@@ -213,9 +213,10 @@ impl Admin {
             self.roster.issue_serials(self.timeout, &aliased_channel, &ids).await?
         };
         let (mut issued, mut recorded_ids, mut readmitted_ids) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
-        let mut own_keys = Vec::new();
+        let (mut own_keys, mut current_keys) = (Vec::new(), Vec::new());
         for ((id, issuance), subscriber) in ids.iter().zip(&issuances).zip(subscribers) {
             own_keys.extend(subscriber.public_key.and(issuance.serial).map(|serial| (id.canonical, serial)));
+            current_keys.extend(issuance.serial.and(subscriber.public_key).map(|key| (id.canonical, key)));
             issued.extend(issuance.serial.map(|serial| (id.canonical, serial)));
             recorded_ids.extend((issuance.previous_state != SubscriberState::Absent).then_some(id.canonical));
             readmitted_ids.extend(issuance.previous_state.requires_readmission().then_some(id.canonical));
@@ -225,6 +226,7 @@ impl Admin {
         }
         let min_serial = self.roster.reserve_min_serial(self.timeout, channel, &issued, &readmitted_ids).await?;
         self.roster.record_own_keys(self.timeout, channel, own_keys).await?;
+        self.roster.record_current_keys(self.timeout, channel, &current_keys).await?;
         let unannounced = Vec::from_iter(issued.iter().filter(|subscriber| !announced.contains(subscriber)).copied());
         self.roster.record_renewals(self.timeout, channel, self.get_signing_key(), &unannounced, expiry, false).await?;
         let requests = subscribers.iter().zip(ids).zip(issuances).map(|((subscriber, id), issuance)| {

@@ -98,6 +98,11 @@ pub fn parse_spreadsheet(text: &str, options: &ReadOptions<'_>) -> Result<Spread
             let cells = row.cells.iter().enumerate().filter(|(index, _)| is_address_index(*index));
             let names = cells.filter_map(|(_, cell)| parse_address_cell(cell).ok());
             unselected_names.extend(names.map(|name| normalize_subscriber_name(&name)));
+            // A malformed address may be that of a selected row.
+            let cell = header.filter(|_| selection.is_ok()).map_or("", |header| row.get_cell(header.address_index));
+            if let (true, Err(cause)) = (cell.contains('@'), parse_address_cell(cell)) {
+                builder.add_invalid_row(&row, &cause)?;
+            }
         }
         match selection {
             Ok(true) => {}

@@ -99,3 +99,25 @@ fn imported_ticket_stays_valid_on_a_roster_that_release_0_4_has_recovered() {
     let _publisher = cluster.start_publisher("--video-kbps 0");
     assert_eq!([is_ticket_admitted(&cluster, "ada"), is_link_admitted_now(&cluster, &link)], [false, true]);
 }
+
+#[test]
+fn link_that_release_0_4_has_replaced_keeps_the_limit_of_its_ticket() {
+    use blindrelay_client::admin::MemberField::{LegacyOwnSerial, Replacement, Subscriber};
+    use blindrelay_client::admin::{Register, SubscriberState};
+    let cluster = start_cluster(1);
+    issue_ticket(&cluster, "add --valid-for 1h", "ada");
+    let service = Instance::start(&cluster, "");
+    let expiry = service.get_link_expiry("ada").unwrap();
+    let admin = connect_admin(&cluster, "administrator.key");
+    let (channel, id) = (admin.get_channel("news"), admin.list_pseudonyms("ada@example.org").unwrap()[0]);
+    let serial = blindrelay_net::get_now().wall.0 as u32 - 10;
+    let register = Register { revoked_serial: blindrelay_proto::Serial(serial), state: SubscriberState::Active };
+    for (field, register) in
+        [LegacyOwnSerial.create_entry(serial), Replacement.create_entry(100), (Subscriber, register)]
+    {
+        block_on(admin.write_registers(field.get_table(channel), vec![(field.get_key(id), register)])).unwrap();
+    }
+    cluster.run_command(&crate::recovery::prepare_sync(&cluster, "ada", "--yes"));
+    service.replace_link("ada", 200).unwrap();
+    assert_eq!(service.get_link_expiry("ada"), Ok(expiry));
+}

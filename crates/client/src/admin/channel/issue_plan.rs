@@ -84,16 +84,23 @@ async fn read_standings(
     let (admin, list) = (channel.admin, &channel.list);
     let records = Comparison::read_records(admin, list, members).await.with_outcome(Outcome::NoTicket)?.records;
     let is_unchecked = |index: &usize| {
-        let (member, record) = (members[*index], &records[*index]);
-        (record.standing == Standing::Undelivered || (record.standing == Standing::Active && is_reissue))
-            && member.public_key.or_else(|| record.find_listed_key(list.find_entry(&member.name))).is_none()
+        let standing = records[*index].standing;
+        (standing == Standing::Undelivered || (standing == Standing::Active && is_reissue))
+            && members[*index].public_key.is_none()
     };
-    let indexes = Vec::from_iter((0..records.len()).filter(is_unchecked));
-    let subscribers = indexes.iter().map(|index| (records[*index].id, records[*index].register.get_next_serial()));
-    let flags = admin.roster.check_own_keys(admin.timeout, list.get_channel(), subscribers.collect()).await;
+    let find_key = |index: usize| records[index].find_listed_key(list.find_entry(&members[index].name));
+    let (listed, unlisted): (Vec<_>, Vec<_>) =
+        (0..records.len()).filter(is_unchecked).partition(|index| find_key(*index).is_some());
+    let keys = Vec::from_iter(listed.iter().filter_map(|index| Some((records[*index].id, find_key(*index)?))));
+    let subscribers = unlisted.iter().map(|index| (records[*index].id, records[*index].register.get_next_serial()));
+    let (replaced_flags, own_flags) = tokio::try_join!(
+        admin.roster.check_replaced_keys(admin.timeout, list.get_channel(), &keys),
+        admin.roster.check_own_keys(admin.timeout, list.get_channel(), subscribers.collect())
+    )
+    .with_outcome(Outcome::NoTicket)?;
     let mut standings = Vec::from_iter(records.iter().map(|record| (record.standing, false)));
-    for (index, has_own_key) in indexes.into_iter().zip(flags.with_outcome(Outcome::NoTicket)?) {
-        standings[index].1 = has_own_key;
+    for (index, lacks_key) in listed.into_iter().zip(replaced_flags).chain(unlisted.into_iter().zip(own_flags)) {
+        standings[index].1 = lacks_key;
     }
     Ok(standings)
 }

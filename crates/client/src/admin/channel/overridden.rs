@@ -9,7 +9,8 @@ use blindrelay_proto::{Serial, StreamId, SubscriberId};
 
 use super::migration::UPGRADE_GAP_SERIAL;
 use crate::admin::MemberField::{
-    self, Activation, GapSerial, InvertedStartTime, IssuedSerial, ReadmittedSerial, RemovedActivation, RevocableSerial,
+    self, Activation, GapSerial, InvertedStartTime, IssuedSerial, LegacyOwnSerial, ReadmittedSerial, RemovedActivation,
+    RevocableSerial,
 };
 use crate::admin::{
     Admin, AdminError, Register, RemovalRecord, SubscriberState, get_removal_time, get_repeated_serial,
@@ -76,9 +77,12 @@ pub(super) async fn find_replaced_ids(
     subscribers: Vec<(SubscriberId, Serial)>,
 ) -> Result<BTreeSet<SubscriberId>, AdminError> {
     let (ids, serials): (Vec<_>, Vec<_>) = subscribers.into_iter().unzip();
-    let get_register = read_fields(admin, channel, Serial(0), &ids, &[ReadmittedSerial, Activation]).await?;
+    let get_register =
+        read_fields(admin, channel, Serial(0), &ids, &[ReadmittedSerial, LegacyOwnSerial, Activation]).await?;
     let is_replaced = |index: &usize| {
-        get_register(*index, ReadmittedSerial).revoked_serial == serials[*index]
+        [ReadmittedSerial, LegacyOwnSerial]
+            .map(|field| get_register(*index, field).revoked_serial)
+            .contains(&serials[*index])
             && get_register(*index, Activation) == Register::default()
     };
     Ok((0..ids.len()).filter(is_replaced).map(|index| ids[index]).collect())
