@@ -17,6 +17,7 @@ A second model then followed the new manual, and found these in the upgrade and 
 | How it showed | Fix |
 | --- | --- |
 | Repeating the set-up's `install` listed a dropped relay again, and gateways were never restarted | `install PACKAGE` takes the nodes from `hosts.txt`, and the step restarts every service |
+| The first version of that upgrade gave `--acme` to every relay, so one with a separate gateway failed at port 443 | Only a relay that is new, or has never run, gets `browsers.conf` |
 | `install` overwrote edited kernel settings and an edited `--acme` | It keeps the former, and the latter if `hosts.txt` has that name |
 | `site` reported a page that it did not serve: the name had another page, an old copy hid the new scripts, or a drop-in kept the follower from the directory | It refuses each, and a relay's host too |
 
