@@ -206,3 +206,63 @@ impl Plan {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use blindrelay_client::admin::MemberField::{LegacyLeaseEnd, LegacyOwnSerial};
+
+    use super::*;
+
+    const TIME: u32 = 1_800_000_000;
+
+    /// Runs `operation` on a member with `entries`, and returns its decision and the registers after it.
+    fn run_operation(entries: &[Entry], operation: Operation) -> (Decision, Record) {
+        let (mut record, mut planner) = (Record::default(), Planner::new(operation, TIME + 100));
+        record.merge_entries(entries.iter().copied());
+        loop {
+            let Step { writes, decision } = planner.plan_step(&record);
+            record.merge_entries(writes);
+            if let Some(decision) = decision {
+                return (decision, record);
+            }
+        }
+    }
+
+    fn is_activated(entries: &[Entry], time: u32) -> bool {
+        matches!(run_operation(entries, Operation::SetStatus(Status::Active, time)).0, Decision::Active(_))
+    }
+
+    #[test]
+    fn removal_outranks_an_activation_of_the_same_second() {
+        for record in [RemovalRecord::Written(Serial(TIME)), RemovalRecord::Legacy(Serial(TIME))] {
+            let entries = [create_record_entry(record), create_subscriber_entry(TIME, SubscriberState::Removed)];
+            assert_eq!([TIME, TIME + 1].map(|time| is_activated(&entries, time)), [false, true], "{record:?}");
+        }
+    }
+
+    #[test]
+    fn interrupted_removal_is_completed_by_the_next_event() {
+        for record in [RemovalRecord::Written(Serial(TIME)), RemovalRecord::Legacy(Serial(TIME))] {
+            for state in [SubscriberState::Active, SubscriberState::Removing] {
+                let activation = Activation.create_entry(TIME - 500);
+                let entries = [activation, create_record_entry(record), create_subscriber_entry(0, state)];
+                let (decision, result) = run_operation(&entries, Operation::SetStatus(Status::Active, TIME - 500));
+                assert!(matches!(decision, Decision::Lapsed) && result.is_void(), "{record:?}, {state:?}: {result:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn lease_of_release_0_4_tells_its_own_removal_from_a_command() {
+        for (bound, is_own) in [(TIME + 1, true), (TIME + 2, false)] {
+            let entries = [
+                Lapse.create_entry(TIME - 400),
+                LegacyLeaseEnd.create_entry(TIME + 2),
+                LegacyOwnSerial.create_entry(TIME),
+                create_record_entry(RemovalRecord::Legacy(Serial(bound))),
+                create_subscriber_entry(TIME + 2, SubscriberState::Removed),
+            ];
+            assert_eq!(is_activated(&entries, TIME - 399), is_own, "bound {bound}");
+        }
+    }
+}
