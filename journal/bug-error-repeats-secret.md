@@ -14,3 +14,5 @@ so does `quote_excerpt`, which the SDK uses too.
 **Wrapped secrets.** A model that tested the fix found that an error about one row repeated a later line of a wrapped link, which has no marker. A wrapped argument did so too.
 Redaction now continues across line breaks, and a file that holds a secret has no row without an address quoted. Recognizing random text lost: a last line can be short, and a heading long.
 A later line that is given without the first is still repeated. Test: `wrapped_link_in_place_of_a_list_is_not_repeated`.
+
+A model that tested the commands later found that `subscriber remove` still repeated a ticket whose lines were separated by empty lines, no-break spaces or the `=` of quoted-printable text. The redaction now passes those too.

@@ -9,7 +9,9 @@ const LINK_MARKERS: [&str; 4] = ["#t1", "#i1", "%23t1", "%23i1"];
 /// Shorter text after a marker is an ordinary word, as in `#i18n`.
 const MIN_SECRET_LENGTH: usize = 16;
 /// The line breaks in a wrapped secret, also as `Debug` escapes them.
-const LINE_BREAKS: [&str; 4] = ["\r", "\n", "\\r", "\\n"];
+const LINE_BREAKS: [&str; 5] = ["\r", "\n", "\\r", "\\n", "\\u{a0}"];
+/// What mail programs leave at a line's end, and what an error message makes of an empty line.
+const LINE_SUFFIXES: [char; 4] = [' ', '\u{a0}', '=', ';'];
 
 /// What precedes a secret, in lower case.
 fn list_markers() -> Vec<String> {
@@ -28,7 +30,7 @@ fn is_secret_character(character: char) -> bool {
 fn skip_secret(text: &str) -> &str {
     let mut suffix = text.trim_start_matches(is_secret_character);
     loop {
-        let (mut line, mut has_line_break) = (suffix.trim_start_matches(' '), false);
+        let (mut line, mut has_line_break) = (suffix.trim_start_matches(LINE_SUFFIXES), false);
         while let Some(rest) = LINE_BREAKS.iter().find_map(|line_break| line.strip_prefix(line_break)) {
             (line, has_line_break) = (rest.trim_start_matches([' ', '\t', '>']), true);
         }
@@ -82,6 +84,8 @@ fn only_the_secrets_of_a_text_are_redacted() {
         (format!("'a/#t1ab\r\n> {body}\n> cd' is no name"), "'a/#t1[redacted]' is no name"),
         (format!("{:?}", format!("a/#t1{body}\r\n{body}\ncd")), "\"a/#t1[redacted]\""),
         (format!("a/#t1{body} {body} is no name"), "a/#t1[redacted] is no name"),
+        (format!("a/#t1{body}; {body}\u{a0}{body}= {body}=\r\ncd; see --help"), "a/#t1[redacted]; see --help"),
+        (format!("{:?}", format!("a/#t1{body}\u{a0}\n{body}")), "\"a/#t1[redacted]\""),
     ] {
         assert_eq!(redact_secrets(&text), expected);
     }
