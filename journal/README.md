@@ -467,7 +467,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-joiner-holds-audio](bug-joiner-holds-audio.md) | A joiner on a narrow link held its audio for too long |
 | [bug-lossy-remote-viewer-stays-without-video](bug-lossy-remote-viewer-stays-without-video.md) | A remote viewer with a lossy link stayed without video |
 | [bug-trial-closed-for-slow-ingest](bug-trial-closed-for-slow-ingest.md) | A publisher closed its trial for an ingest relay that had become slow |
-| [bug-late-joins-after-distributor-death](bug-late-joins-after-distributor-death.md) | Joins were late for 15 s after a distributor's death (open) |
+| [bug-late-joins-after-distributor-death](bug-late-joins-after-distributor-death.md) | Joins were late for 15 s after a distributor's death |
 | [bug-successor-replaces-later-publisher](bug-successor-replaces-later-publisher.md) | A studio's late end replaced a publisher that had just started |
 | [bug-takeover-repeats-capture](bug-takeover-repeats-capture.md) | A takeover can repeat a tenth of a second (open) |
 | [bug-callers-get-false-states](bug-callers-get-false-states.md) | Callers were told "declined" and "offline" when neither was true |

@@ -208,7 +208,7 @@ At p50, joins take 2.0 times their limit, failovers 1.5 to 2.0, the restart 1.9 
 - **The ingest relay's death** also coincides with a keyframe, which must cross the uplink again. [Its floor](failure-detection.md#the-ingest-relay) is then about 300 ms at full size, not 170. The simulator gives 305 ms for 120 native viewers, and the rest is not traced.
 - **The restart** waits for [the first keyframe](restart-round-trips.md#what-stands-in-the-way) on a new link, and **a join** for [four round trips of its client](join-round-trips.md#what-stands-in-the-way).
 - **The hosts.** Every run had a machine whose generator lagged by 2 s or more.
-- **Not traced:** the last run's [late joins after the distributor's death](bug-late-joins-after-distributor-death.md).
+- **The last run's late joins** after the distributor's death [were traced later](bug-late-joins-after-distributor-death.md).
 
 ### The random schedules
 

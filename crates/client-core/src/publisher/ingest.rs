@@ -281,12 +281,12 @@ impl Ingest {
         }
         broadcast.send_output(now.instant, connection);
         let distributor = broadcast.sender.distributor();
+        let is_external = distributor.header().kind != StreamKind::Media;
         // Only a viewer with several distributors abandons its hello.
-        let wait =
-            if distributor.header().kind == StreamKind::Media { Duration::ZERO } else { distributor.get_own_wait(now) };
+        let wait = if is_external { distributor.get_own_wait(now) } else { Duration::ZERO };
         let queue = (distributor.get_stats(), wait);
         let queue_scale = broadcast.admission_pacer.get_queue_scale();
-        self.joins.grant_credit(now.instant, &mut connection.endpoint, queue_scale, queue);
+        self.joins.grant_credit(now.instant, &mut connection.endpoint, queue_scale, is_external, queue);
     }
 
     /// Opens extra links while a standby takes the stream after such a report, and after a stall at an unused relay.

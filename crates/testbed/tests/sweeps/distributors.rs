@@ -193,6 +193,20 @@ fn viewers_keep_their_relay_while_they_wait_for_the_embedded_distributor() {
     assert_overload_meets_bounds(&scenario, 4);
 }
 
+/// A relay that is short of CPU time lengthens the round trip in the same way. The window of hellos once stayed at 4.
+#[test]
+fn crowd_moves_to_a_distributor_whose_round_trip_has_just_grown() {
+    let text = "name = 'late'\nseed = 1\nduration_s = 20
+        cluster = { relay_count = 3, roster_count = 3, distributor_count = 2 }\nmedia.m = { audio_kbps = 10 }
+        link.near = { loss_percent = 1, rtt_ms = 20, jitter_ms = 2 }\nlink.late = { loss_percent = 1, rtt_ms = 300, jitter_ms = 2 }
+        network = { backbone = 'near', publisher = 'near', clients = { near = 1 } }
+        broadcast = [{ name = 'b', media = 'm', viewer_count = 1000, ramp_s = 5, joins_per_s = 10 }]
+        event = [{ at_s = 7, action = 'set_link', target = 'distributor:all', link = 'late' },
+            { at_s = 10, action = 'kill', target = 'distributor:random' }]
+        [expect]\n'viewers.resume_ms.max' = { max = 5000 }";
+    assert_overload_meets_bounds(&Scenario::parse(text).unwrap(), 2);
+}
+
 /// The crowd's links carry only the audio, which keeps the run short.
 #[test]
 fn crowd_at_the_embedded_distributor_freezes_no_video() {
