@@ -187,7 +187,7 @@ export class Connector {
         this.#handshakes.delete(handshake);
         this.#listHandshakes(url).forEach((other) => (other.isRedundant = true));
       } else if (now >= readyTime + (isRedundant ? 0 : UNCLAIMED_TIMEOUT_MS)) {
-        transport.close();
+        closeTransport(transport);
         this.#handshakes.delete(handshake);
       }
     }
@@ -412,4 +412,13 @@ export class Connector {
     }
     return request !== undefined;
   }
+}
+
+/**
+ * Closes `transport` in a packet as long as a link's datagram. A busy relay drops shorter ones as acknowledgements, and
+ * would count the session until its idle timeout.
+ * @param {WebTransport} transport
+ */
+export function closeTransport(transport) {
+  transport.close({ reason: " ".repeat(64) });
 }

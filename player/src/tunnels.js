@@ -3,7 +3,7 @@
 /** @import { ConnectRequest } from "./connector.js" */
 /** @import { Bytes } from "./messages.js" */
 
-import { Connector } from "./connector.js";
+import { Connector, closeTransport } from "./connector.js";
 import { probeSite } from "./site.js";
 
 /** A congested tunnel drops further messages, which the link repairs or gives up. */
@@ -202,7 +202,9 @@ function openWebTransport(target, listener) {
     close() {
       isClosed = true;
       connector.removeRequest(request);
-      transport?.close();
+      if (transport) {
+        closeTransport(transport);
+      }
     },
   };
 }

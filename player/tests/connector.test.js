@@ -214,6 +214,25 @@ test("gateways that end their sessions in turn delay a later failover by less th
   assert.ok(getThrottleMs(failureCount) < 1000, `${failureCount} failed handshakes`);
 });
 
+test("a session's close is too long for a busy relay's packet filter", async (context) => {
+  context.mock.method(performance, "now", () => 1e7);
+  let reason = "";
+  class FakeWebTransport {
+    ready = Promise.resolve();
+    closed = new Promise(() => {});
+    datagrams = { writable: new WritableStream(), readable: new ReadableStream() };
+    close(/** @type {WebTransportCloseInfo | undefined} */ info) {
+      reason = info?.reason ?? "";
+    }
+  }
+  Object.assign(globalThis, { WebTransport: FakeWebTransport });
+  const listener = { handleOpened() {}, handleMessage() {}, handleClosed() {} };
+  const tunnel = openTunnel("https://closing.invalid/", [], listener);
+  await setImmediate();
+  tunnel.close();
+  assert.ok(reason.length >= 64, `the reason has ${reason.length} bytes`);
+});
+
 test("a slow handshake is raced at most twice, and the first to complete serves the request", async (context) => {
   let now = 0;
   context.mock.method(performance, "now", () => now);
