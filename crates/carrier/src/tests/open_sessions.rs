@@ -417,3 +417,19 @@ fn session_ends_when_either_the_client_or_the_node_is_idle() {
         assert!(network.now >= start + IDLE_TIMEOUT - Duration::from_secs(1));
     }
 }
+
+/// RFC 9221, section 5.4. The link inside the session limits the rate instead.
+#[test]
+#[should_panic(expected = "exceed the congestion window")]
+fn datagrams_obey_the_initial_congestion_window() {
+    let mut network = Network::<Client>::establish(0);
+    network.client_datagrams.clear();
+    network.send_to_client(&[7; 40 * 1200], 1200);
+    network.run_for(ONE_WAY_DELAY + Duration::from_millis(1));
+    // The window starts at ten packets, and the handshake's acknowledgements add a few.
+    assert!(
+        network.client_datagrams.len() <= 20,
+        "{} datagrams exceed the congestion window",
+        network.client_datagrams.len()
+    );
+}

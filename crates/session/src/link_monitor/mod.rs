@@ -243,9 +243,12 @@ impl LinkMonitor {
         let ping_count = (2..9).find(|count| (1.0 - (1.0 - loss).powi(2)).powi(*count) < max_probability);
         let ping_duration = PING_TIMEOUT + PING_INTERVAL * (ping_count.unwrap_or(9) as u32 - 2);
         let silence_time = self.get_answer_deadline(status) + ping_duration;
-        // A relay that does not hear this side goes on sending for a while.
-        let report_time =
-            status.unanswered_since.map(|since| since + REPORT_TIMEOUT + SLOW_PING_DELAY + status.rtt * 2);
+        // A relay that does not hear this side goes on sending for a while. On an overloaded path both ends hold their
+        // feedback back, and the queue grows faster than the smoothed round trip.
+        let allowance = get_overload_allowance(status) + status.queue_delay.min(get_overload_allowance(status) * 2);
+        let report_time = status
+            .unanswered_since
+            .map(|since| since + REPORT_TIMEOUT + SLOW_PING_DELAY + (status.rtt + allowance) * 2);
         report_time.map_or(silence_time, |report_time| report_time.min(silence_time))
     }
 

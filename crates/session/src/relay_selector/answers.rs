@@ -42,14 +42,16 @@ pub(super) struct Attempt {
     pub rank: usize,
     pub started_at: Instant,
     pub answered_at: Option<Instant>,
+    /// Whether it was started for a comparison, so that it is repeated sparingly and a busy relay may refuse it.
+    is_optional: bool,
     greeting: Greeting,
     pub state: AttemptState,
 }
 
 impl Attempt {
-    pub fn new(now: Instant, link: LinkId, candidate: Candidate, rank: usize) -> Self {
+    pub fn new(now: Instant, link: LinkId, candidate: Candidate, rank: usize, is_optional: bool) -> Self {
         let (greeting, state) = (Greeting::default(), AttemptState::Open);
-        Self { link, candidate, rank, started_at: now, answered_at: None, greeting, state }
+        Self { link, candidate, rank, started_at: now, answered_at: None, is_optional, greeting, state }
     }
 
     fn is_open(&self) -> bool {
@@ -159,6 +161,9 @@ impl RelaySelector {
             return self.search.goal.is_some() && now < time + MAX_ROUND_TRIP;
         }
         let Some(goal) = self.search.goal.filter(|goal| goal.accepts_rank(rank) && !is_duplicate) else { return false };
+        if attempt.is_optional && attempt.answered_at.is_none() && goal == Goal::Replacement {
+            return false;
+        }
         if let Some(hint) = endpoint.get_handshake_refusal(link) {
             attempt.state = AttemptState::Refused(now);
             self.record_refusal(now, &contact, Response::Overload, hint.retry_after_ms);

@@ -200,9 +200,17 @@ impl RelaySelector {
         // After an outage of some seconds, only the longest regular interval still meets P5's bound.
         let is_cut_off = self.links.iter().all(|link| link.monitor.is_silent())
             && now >= self.search.start.max(self.search.last_answer) + MAX_RESUME_DURATION * 2;
+        let is_comparison = self.search.goal == Some(Goal::Comparison);
         let retry_policy = if self.refusals.is_waiting(now, self.candidates.relay_count) {
             self.refusals.schedule_attempt(now, link, self.candidates.relay_count);
             RetryPolicy::Minimal
+        } else if is_comparison && self.links.iter().any(|link| link.monitor.status.is_path_overloaded) {
+            // The copies and their responses would keep the queue full that has caused the search.
+            if self.comparison_backoff.has_paused() || !self.is_viewer() {
+                RetryPolicy::Minimal
+            } else {
+                RetryPolicy::SingleCopy
+            }
         } else if (is_poll && (self.search.is_throttled || self.is_remote(rank)))
             || self.refusals.has_recent_refusal(now)
             || self.count_open_attempts() >= BURST_COUNT
@@ -214,6 +222,9 @@ impl RelaySelector {
             RetryPolicy::Regular
         };
         endpoint.configure_handshake(link, retry_policy, self.is_remote(rank));
+        if self.is_viewer() && is_comparison {
+            endpoint.set_handshake_optional(link);
+        }
         // A spare link is not urgent, so it gets no priority at a busy relay, and leaves the order of later searches alone.
         let is_spare = self.search.goal == Some(Goal::Spare);
         if let Some(token) = self.resumption_tokens.get_token(candidate.contact.key).filter(|_| !is_spare) {
@@ -226,7 +237,7 @@ impl RelaySelector {
         self.search.attempt_count += 1;
         // A dead zone must not delay the viewer twice.
         let started_at = self.find_spare_wait_start(&candidate.contact).unwrap_or(now);
-        self.attempts.push(Attempt::new(started_at, link, candidate, rank));
+        self.attempts.push(Attempt::new(started_at, link, candidate, rank, is_comparison));
         true
     }
 

@@ -16,7 +16,7 @@ pub use blindrelay_net::LinkProfile;
 pub use event::{Action, Disk, Effect, Event, Selector, Tamper, TamperMode, Target};
 use number::deserialize_integer;
 use serde::Deserialize;
-pub use simulator::{ControlFault, ControlFaultPeriod, Simulator, ZoneLink};
+pub use simulator::{ControlFault, ControlFaultPeriod, CpuSharePeriod, Simulator, ZoneLink};
 
 /// The most renditions of one video.
 pub const MAX_RENDITION_COUNT: usize = 7;

@@ -36,6 +36,8 @@ pub struct Simulator {
     /// A relay thread's work takes this many times as long as on a server core. With 0 it takes no time.
     #[serde(deserialize_with = "deserialize_integer")]
     pub relay_slowdown: u32,
+    /// Relay threads that share their CPUs with other processes. It needs `relay_slowdown`.
+    pub cpu_shares: Vec<CpuSharePeriod>,
     /// The viewers' handshakes that a publisher's threads compute in a second. With 0 they take no time.
     #[serde(deserialize_with = "deserialize_integer")]
     pub publisher_handshakes_per_s: u32,
@@ -107,6 +109,23 @@ pub struct StallPeriod {
     pub max_run_ms: f64,
 }
 
+/// A period in which each thread of some relays gets at most a share of a CPU. As under a fair scheduler or a quota, a
+/// thread that needs less runs without delay.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CpuSharePeriod {
+    /// The indices of the relays.
+    pub relays: Vec<u32>,
+    /// When the period starts.
+    pub at_s: f64,
+    /// Its length.
+    pub duration_s: f64,
+    /// The share.
+    pub percent: f64,
+    /// The CPU time that a thread may use at once, before it waits for its share of that time.
+    pub slice_ms: f64,
+}
+
 /// What a hostile relay does to the control messages and key updates that it sends.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct ControlFault {
@@ -158,6 +177,15 @@ impl Simulator {
             check_range("duration_s", period.duration_s, 0.0, MAX_DURATION_S)?;
             check_range("max_stall_ms", period.max_stall_ms, 1.0, MAX_DURATION_S)?;
             check_range("max_run_ms", period.max_run_ms, 1.0, MAX_DURATION_S)?;
+        }
+        for period in &self.cpu_shares {
+            check_range("relay_slowdown", self.relay_slowdown, 1.0, f64::MAX)?;
+            let max_index = f64::from(relay_count) - 1.0;
+            period.relays.iter().try_for_each(|index| check_range("relays", *index, 0.0, max_index))?;
+            check_range("at_s", period.at_s, 0.0, MAX_DURATION_S)?;
+            check_range("duration_s", period.duration_s, 0.0, MAX_DURATION_S)?;
+            check_range("percent", period.percent, 1.0, 100.0)?;
+            check_range("slice_ms", period.slice_ms, 1.0, 10_000.0)?;
         }
         for fault in &self.control_faults {
             check_range("relay", fault.relay, 0.0, f64::from(relay_count - 1))?;

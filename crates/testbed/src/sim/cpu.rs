@@ -4,6 +4,7 @@
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 use blindrelay_e2ee::HandshakeJob;
@@ -13,6 +14,7 @@ use rustc_hash::{FxBuildHasher, FxHashSet};
 
 use super::tunnels::QuicWork;
 use crate::actor::{Generator, ServerActor};
+use crate::scenario::CpuSharePeriod;
 
 /// Approximate costs on a server core, system calls included.
 const RECEIVE_COST: Duration = Duration::from_micros(2);
@@ -61,10 +63,47 @@ impl HandshakeThreads {
     }
 }
 
+/// A token bucket of CPU time, which limits a thread to its share.
+pub(super) struct CpuShare {
+    period: Range<Instant>,
+    share: f64,
+    slice_s: f64,
+    credit_s: f64,
+    last_update: Instant,
+}
+
+impl CpuShare {
+    /// `origin` is time 0 of the run.
+    pub fn new(period: &CpuSharePeriod, origin: Instant) -> Self {
+        let start = origin + Duration::from_secs_f64(period.at_s);
+        Self {
+            period: start..start + Duration::from_secs_f64(period.duration_s),
+            share: period.percent / 100.0,
+            slice_s: period.slice_ms / 1000.0,
+            credit_s: 0.0,
+            last_update: start,
+        }
+    }
+
+    /// Charges `work` that starts at `now`, and returns how long the thread also waits for a CPU.
+    fn charge_work(&mut self, now: Instant, work: Duration) -> Duration {
+        if !self.period.contains(&now) {
+            return Duration::ZERO;
+        }
+        let credit_s = (self.credit_s + (now - self.last_update).as_secs_f64() * self.share).min(self.slice_s);
+        self.credit_s = credit_s - work.as_secs_f64() * (1.0 - self.share);
+        let wait_s = if self.credit_s < 0.0 { (self.slice_s - self.credit_s) / self.share } else { 0.0 };
+        self.credit_s += wait_s * self.share;
+        self.last_update = now + work + Duration::from_secs_f64(wait_s);
+        Duration::from_secs_f64(wait_s)
+    }
+}
+
 /// The thread of one worker, with its socket's receive buffer.
 pub(super) struct WorkerThread {
     /// The factor on all costs.
     slowdown: u32,
+    shares: Vec<CpuShare>,
     input: VecDeque<(SocketAddr, Vec<u8>)>,
     work_end: Instant,
     /// The time for QUIC that the next step pays.
@@ -76,9 +115,10 @@ pub(super) struct WorkerThread {
 }
 
 impl WorkerThread {
-    pub fn new(slowdown: u32) -> Self {
+    pub fn new(slowdown: u32, shares: Vec<CpuShare>) -> Self {
         Self {
             slowdown,
+            shares,
             input: VecDeque::new(),
             work_end: Instant::ZERO,
             quic_duration: Duration::ZERO,
@@ -124,6 +164,8 @@ impl WorkerThread {
             self.send_phase_end = now.instant;
         }
         duration += self.compute_send_cost(outbox) * self.slowdown + std::mem::take(&mut self.quic_duration);
+        let wait: Duration = self.shares.iter_mut().map(|share| share.charge_work(now.instant, duration)).sum();
+        duration += wait;
         worker.as_mut().record_work(local_start, local_start + duration);
         self.work_end = now.instant + duration;
     }

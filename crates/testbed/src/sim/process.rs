@@ -12,7 +12,7 @@ use blindrelay_proto::{Entropy, Instant, Node, Now, Outbox};
 use blindrelay_relay::{RelayConfig, RelayNode, WorkerAvailability};
 use blindrelay_roster::{MemoryStorage, RosterConfig, RosterNode};
 
-use super::cpu::{HandshakeThreads, WorkerThread};
+use super::cpu::{CpuShare, HandshakeThreads, WorkerThread};
 use super::network::Port;
 use super::tunnels::Tunnels;
 use crate::actor::{Colluder, Context, Generator, Network, ServerActor, SocketId};
@@ -90,7 +90,11 @@ impl Relay {
             )
         };
         let slowdown = scenario.simulator.relay_slowdown;
-        let threads = (0..worker_count).filter(|_| slowdown > 0).map(|_| WorkerThread::new(slowdown)).collect();
+        let create_thread = |_| {
+            let periods = scenario.simulator.cpu_shares.iter().filter(|period| period.relays.contains(&index));
+            WorkerThread::new(slowdown, periods.map(|period| CpuShare::new(period, context.origin)).collect())
+        };
+        let threads = (0..worker_count).filter(|_| slowdown > 0).map(create_thread).collect();
         let mut workers: Vec<ServerActor<RelayNode>> = (0..worker_count).map(create_worker).collect();
         let availability = WorkerAvailability::new(worker_count);
         workers.iter_mut().for_each(|worker| worker.as_mut().set_worker_availability(availability.clone()));

@@ -5,7 +5,9 @@ use std::sync::LazyLock;
 use blindrelay_testbed::report::{ExpectationReport, Report};
 use blindrelay_testbed::scenario::Scenario;
 use blindrelay_testbed::sim::{FaultConfig, Sweep, simulate};
+use rayon::prelude::*;
 
+use crate::known_miss::assert_bound_holds;
 use crate::{SEED_COUNT, assert_seeds_pass, simulate_judged};
 
 fn create_scenario(duration_s: u32, cluster: &str, viewer_count: u32, remainder: &str) -> Scenario {
@@ -389,6 +391,97 @@ fn full_relay_on_a_contended_host_keeps_everyone_playing() {
         let playing_counts: Vec<_> = (22..32).map(|time_s| get_playing_count(&report, time_s)).collect();
         assert!(playing_counts.iter().all(|count| *count == 600), "{playing_counts:?} viewers play");
     }
+}
+
+/// Simulates a zone of two relay threads with 16 calls. With all of their CPU time, they hold the video of about 300 viewers
+/// and the audio of 900. `contention` has the keys of the `simulator` table that take some of it from 14 s on.
+fn simulate_contended_zone(seed: u64, audience: &str, carriers: &str, contention: &str) -> Report {
+    let text = format!(
+        "name = 'contention'\nseed = {seed}\nduration_s = 36\ncluster = {{ relay_count = 2, roster_count = 1 }}
+        simulator = {{ relay_slowdown = 40, {contention} }}
+        media.m = {{ audio_kbps = 32, video_kbps = 1200 }}\nmedia.c = {{ audio_kbps = 32, video_kbps = 600 }}
+        link.s = {{ loss_percent = 5, rtt_ms = 20, jitter_ms = 2 }}\nlink.l = {{ loss_percent = 20, rtt_ms = 80, jitter_ms = 10 }}
+        network = {{ backbone = 's', publisher = 's', clients = {{ s = 0.5, l = 0.5 }}, carriers = {{ {carriers} }} }}
+        broadcast = [{{ name = 'b', media = 'm', {audience}, joins_per_s = 1, leaves_per_s = 0.5, removals_per_s = 0.5 }}]
+        calls = {{ count = 16, media = 'c', video_share = 0.5, ramp_s = 8, mean_duration_s = 300 }}"
+    );
+    simulate(&Scenario::parse(&text).unwrap(), &FaultConfig::default()).report
+}
+
+const HALF_CPU_SHARE: &str =
+    "cpu_shares = [{ relays = [0, 1], at_s = 14, duration_s = 22, percent = 50, slice_ms = 3 }]";
+
+/// Returns the share of the audience that plays in a mean second of the contention.
+fn get_playing_share(report: &Report) -> f64 {
+    let seconds = &report.viewers.timeline[14..33];
+    let sum_counts = |get_count: fn(&_) -> u64| seconds.iter().map(get_count).sum::<u64>() as f64;
+    sum_counts(|second| second.playing_count) / sum_counts(|second| second.viewer_count)
+}
+
+#[test]
+fn relays_that_lose_half_of_their_cpu_time_keep_their_audience_playing() {
+    let stalls = "stalls = [{ relays = [0, 1], at_s = 14, duration_s = 22, max_stall_ms = 300, max_run_ms = 300 }]";
+    let cases = [
+        ("ramp_s = 8, viewer_count = 240", "udp = 1", HALF_CPU_SHARE),
+        ("ramp_s = 8, viewer_count = 240", "udp = 1", stalls),
+        ("ramp_s = 8, viewer_count = 140", "udp = 0.1, webtransport = 0.9", HALF_CPU_SHARE),
+    ];
+    cases.into_par_iter().for_each(|(audience, carriers, contention)| {
+        let report = simulate_contended_zone(1, audience, carriers, contention);
+        let share = get_playing_share(&report);
+        assert!(share >= 0.9, "{share} of the audience plays with {carriers} and {contention}:\n{report}");
+        assert!(report.viewers.total.audio.all.delivered_percent >= Some(99.0), "{report}");
+        assert_eq!(report.counters["relay"].get("peer_shed"), None, "{report}");
+    });
+}
+
+#[test]
+#[should_panic(expected = "joins are late")]
+fn browsers_join_within_3_s_while_their_relays_lose_half_of_their_cpu_time() {
+    assert_bound_holds("joins are late", 1..=3, 3000.0, 25_000.0, |seed| {
+        let report =
+            simulate_contended_zone(seed, "ramp_s = 8, viewer_count = 140", "webtransport = 1", HALF_CPU_SHARE);
+        report.viewers.total.join_ms.max.unwrap() as f64
+    });
+}
+
+/// Asserts the night's bound on the return of 300 listeners, whose audio takes over half of their relays' threads.
+fn assert_listeners_return_to_busy_relays(distributor_count: u32, known_max_ms: f64) {
+    let text = format!(
+        "name = 'restart'\nseed = 1\nduration_s = 22\nsimulator = {{ relay_slowdown = 100 }}
+        cluster = {{ relay_count = 3, roster_count = 1, distributor_count = {distributor_count} }}\nmedia.m = {{ audio_kbps = 32 }}
+        link.s = {{ loss_percent = 5, rtt_ms = 20 }}\nlink.l = {{ loss_percent = 20, rtt_ms = 80, jitter_ms = 10 }}
+        network = {{ backbone = 's', publisher = 's', clients = {{ s = 0.5, l = 0.5 }} }}
+        broadcast = [{{ name = 'b', media = 'm', ramp_s = 8, viewer_count = 300 }}]
+        event = [{{ at_s = 12, action = 'kill', target = 'publisher:b', duration_s = 2 }}]"
+    );
+    assert_bound_holds("the return is slow", 1..=4, 1200.0, known_max_ms, |seed| {
+        let report = simulate(&Scenario { seed, ..Scenario::parse(&text).unwrap() }, &FaultConfig::default()).report;
+        report.viewers.total.restart_resume_ms.p99.unwrap() as f64
+    });
+}
+
+#[test]
+#[should_panic(expected = "the return is slow")]
+fn listeners_of_busy_relays_return_within_1200_ms_of_a_restart() {
+    assert_listeners_return_to_busy_relays(1, 3500.0);
+}
+
+/// Each of them searches for another relay meanwhile. At idle relays they return within 0.5 s.
+#[test]
+#[should_panic(expected = "the return is slow")]
+fn listeners_of_busy_relays_return_within_1200_ms_of_a_restart_without_distributors() {
+    assert_listeners_return_to_busy_relays(0, 7000.0);
+}
+
+/// Half of the threads' time holds the audio of about 400 viewers. The others' searches take a part of it.
+#[test]
+#[should_panic(expected = "the audience collapses")]
+fn relays_whose_audio_stops_fitting_keep_nine_tenths_of_the_viewers_that_fit() {
+    assert_bound_holds("the audience collapses", 1..=2, 40.0, 380.0, |seed| {
+        let report = simulate_contended_zone(seed, "ramp_s = 12, viewer_count = 700", "udp = 1", HALF_CPU_SHARE);
+        400.0 - (14..33).map(|time_s| get_playing_count(&report, time_s)).min().unwrap() as f64
+    });
 }
 
 #[test]

@@ -94,6 +94,7 @@ pub struct EgressBudget {
     /// The owner's limit of the batched links' video.
     video_limit: Option<VideoLimit>,
     viewer_rates: ViewerRates,
+    is_withholding: bool,
     /// What new feeds may take until the next update: at any layer, and at the lowest video, which displaces higher renditions.
     spare_rate: f64,
     lowest_spare_rate: f64,
@@ -121,6 +122,7 @@ impl EgressBudget {
             base_share: 0.0,
             video_limit: None,
             viewer_rates: ViewerRates::default(),
+            is_withholding: false,
             spare_rate: f64::INFINITY,
             lowest_spare_rate: f64::INFINITY,
             has_capped_links: false,
@@ -151,6 +153,11 @@ impl EgressBudget {
         if limit.is_some() {
             self.next_update = now;
         }
+    }
+
+    /// Returns whether some viewers get no video, or got none when the stream last offered any.
+    pub fn is_withholding(&self) -> bool {
+        self.is_withholding
     }
 
     pub fn viewer_rates(&self) -> ViewerRates {
@@ -317,7 +324,10 @@ impl EgressBudget {
         let lowest_rate = video_rate.min(owner_limit.lowest_rate);
         let video_rate = video_rate.min(owner_limit.rate).max(lowest_rate.min(step_rates[0]));
         let short_step = allocate_steps(&mut requests[viewer_start..], video_rate);
-        let is_short = short_step.is_some();
+        // Otherwise all viewers would get the first keyframe after a stall of the stream.
+        let lacks_offer = self.is_withholding && sought_rate == 0.0 && self.video_limit.is_some();
+        self.is_withholding = short_step == Some(0) || lacks_offer;
+        let is_short = short_step.is_some() || lacks_offer;
         demand.granted_rate = sum_video_rates(&requests[viewer_start..]);
         self.viewer_rates = ViewerRates {
             base: requests[viewer_start..].iter().map(|request| request.base_rate).sum(),
