@@ -465,7 +465,7 @@ impl Controller {
             long_burst.filter(|(time, _)| *time >= self.bucket.decrease_time()).map(|(_, length)| length);
         sample.has_cut_burst = self.bucket.detect_cut_burst(sample, burst_length);
         let sample = &*sample;
-        let passed_share = if is_current { self.loss.detect_overflow(sample) } else { None };
+        let passed_share = if is_current { self.loss.detect_overflow(sample, !config.is_batched) } else { None };
         // A few messages that never emptied the bucket did not overflow the path, however many of them were lost.
         let passed_share = passed_share.filter(|_| is_limited || self.get_source_rate() > 0.0);
         let input = bucket::Input {
