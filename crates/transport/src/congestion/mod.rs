@@ -320,6 +320,9 @@ impl Controller {
     pub fn start_media(&mut self, now: Instant, demand: &MediaDemand, layer: usize) {
         let layer = if layer == 0 { find_unprobed_layer(demand, self.hinted_rate * self.media_share) } else { layer };
         self.layers.start(now, demand, layer);
+        if self.bucket.start_rate > 0.0 {
+            self.layers.require_hold();
+        }
         self.overshoot.start_feed();
         self.bucket.start_media(now, self.get_source_rate() / self.media_share, self.layers.is_lowered());
         self.update_policy(now);
