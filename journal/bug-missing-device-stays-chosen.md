@@ -1,13 +1,14 @@
-# A studio in Firefox lost its microphone once the chosen one was absent
+# A missing microphone stayed chosen for good, or was replaced without a word
 
-**Found by** a model that tested the pages.
+Two models that tested the pages found these.
 
-**How it showed.** An editor chose a headset, and opened the studio on another day without it. "Turn on microphone" failed at every press and after every reload, and the menu had only "Default", which was selected.
+| How it showed | Cause |
+| --- | --- |
+| In Firefox, an editor opened the studio without the headset that they had chosen. "Turn on microphone" failed at every press and after every reload, and the menu had only "Default", which was selected | The page forgot a device only when the browser listed the others. Firefox lists none until a device is open |
+| A source's voice changer was gone for 2 s. "Turn on microphone" then sent their real voice | The page forgot a device as soon as the browser listed only the others |
 
-**Cause.** The page asks for exactly the stored device, and forgot it only when the browser listed the others. Firefox lists none until a device is open.
-
-**Fix.** A request that fails for a missing device resets the choice, and says so. The default microphone or camera opens only at the next press, since the user has not chosen it.
+**Fix.** A microphone or a camera stays chosen, and keeps a row in its menu. A request for a missing one fails, and says that another press uses the default one. That press still tries the chosen device first.
 
 A withdrawn permission was also reported as a disconnected device. The page now reads the permission when a track ends.
 
-**Tests.** "a studio whose stored devices are missing opens the default ones at the next press" in `call-audio.test.js`, and the last test of `desk.test.js`.
+**Tests.** The last two of `call-audio.test.js`, and the last of `desk.test.js`.

@@ -131,3 +131,32 @@ test("a studio whose stored devices are missing opens the default ones at the ne
   await studio.pressButton("Turn on camera");
   await studio.waitForText("#explanation", "gets this picture and your sound");
 });
+
+test("a chosen microphone that disappears and returns is the one that opens again", async (context) => {
+  const [cluster, browser] = await Promise.all([startCallCluster(context, 1), launchChromium(REPORTER)]);
+  context.after(() => browser.close());
+  const desk = await CallPage.openDesk(browser, cluster);
+  await desk.page.evaluate(() => {
+    const { mediaDevices } = navigator;
+    const getUserMedia = mediaDevices.getUserMedia.bind(mediaDevices);
+    const enumerateDevices = mediaDevices.enumerateDevices.bind(mediaDevices);
+    const isPresent = (/** @type {unknown} */ value) =>
+      !JSON.stringify(value).includes(Reflect.get(window, "absentId"));
+    mediaDevices.enumerateDevices = async () => (await enumerateDevices()).filter(isPresent);
+    mediaDevices.getUserMedia = async (constraints) =>
+      isPresent(constraints)
+        ? Object.assign(window, { stream: await getUserMedia(constraints) }).stream
+        : Promise.reject(new DOMException("", "OverconstrainedError"));
+  });
+  await desk.pressButton("Devices");
+  const [deviceId] = await desk.page.selectOption("#microphone-choice", { index: 2 });
+  await desk.pressButton("Check microphone");
+  await desk.waitForText("#microphone", "Mute");
+  await desk.page.evaluate(`absentId = "${deviceId}"; stream.getTracks()[0].dispatchEvent(new Event("ended"))`);
+  await desk.pressButton("Check microphone");
+  await desk.waitForText("#notice", "The chosen microphone is not connected");
+  await desk.page.evaluate("absentId = undefined");
+  await desk.pressButton("Check microphone");
+  await desk.waitForText("#microphone", "Mute");
+  assert.equal(await desk.page.evaluate("stream.getTracks()[0].getSettings().deviceId"), deviceId);
+});

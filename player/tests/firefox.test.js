@@ -12,6 +12,17 @@ import { launchFirefox } from "./firefox.js";
 
 /** @import { Relay } from "./cluster.js" */
 
+/** @param {import("node:test").TestContext} context */
+async function connectFirefoxSource(context) {
+  const cluster = await startCallCluster(context, 1);
+  const [firefox, chromium] = await Promise.all([launchFirefox(SOURCE.toneHz), launchChromium(REPORTER)]);
+  context.after(() => Promise.all([firefox.close(), chromium.close()]));
+  const desk = await CallPage.openDesk(chromium, cluster);
+  const source = await CallPage.open(firefox, await desk.createLink("Ada"));
+  await source.connectCall(desk, "Ada");
+  return { cluster, desk, source };
+}
+
 test("Firefox and Chromium talk in either role", async (context) => {
   const cluster = await startCallCluster(context, 1);
   const [firefox, chromium] = await Promise.all([launchFirefox(SOURCE.toneHz), launchChromium(REPORTER)]);
@@ -55,12 +66,7 @@ test("Firefox and Chromium talk in either role", async (context) => {
 });
 
 test("Firefox sends no part of a file that grows while an earlier one is hashed", async (context) => {
-  const cluster = await startCallCluster(context, 1);
-  const [firefox, chromium] = await Promise.all([launchFirefox(SOURCE.toneHz), launchChromium(REPORTER)]);
-  context.after(() => Promise.all([firefox.close(), chromium.close()]));
-  const desk = await CallPage.openDesk(chromium, cluster);
-  const source = await CallPage.open(firefox, await desk.createLink("Ada"));
-  await source.connectCall(desk, "Ada");
+  const { cluster, desk, source } = await connectFirefoxSource(context);
   const laterPath = join(cluster.directory, "later");
   for (const [name, length] of /** @type {const} */ ([
     ["earlier", 1 << 30],
@@ -81,12 +87,7 @@ test("Firefox sends no part of a file that grows while an earlier one is hashed"
 });
 
 test("Firefox fails a file that is rewritten at the same length while it is sent", async (context) => {
-  const cluster = await startCallCluster(context, 1);
-  const [firefox, chromium] = await Promise.all([launchFirefox(SOURCE.toneHz), launchChromium(REPORTER)]);
-  context.after(() => Promise.all([firefox.close(), chromium.close()]));
-  const desk = await CallPage.openDesk(chromium, cluster);
-  const source = await CallPage.open(firefox, await desk.createLink("Ada"));
-  await source.connectCall(desk, "Ada");
+  const { cluster, desk, source } = await connectFirefoxSource(context);
   const [path, length] = [join(cluster.directory, "recording"), 64 << 20];
   await writeFile(path, Buffer.alloc(length, "a"));
   await source.page.setInputFiles("#attachment", path);

@@ -110,10 +110,13 @@ export class DeviceSlot {
   /**
    * Replaces the track, and returns whether the new one is open. After a failure the previous one stays.
    * @param {DeviceKind} kind
-   * @param {DeviceMenu} menu If its device is missing, the next request is for the default one.
+   * @param {DeviceMenu} menu The default device replaces its missing one only if `problem` has announced that.
+   * @returns {Promise<boolean>}
    */
   async openDevice(kind, menu) {
     const [requestCount, { deviceId }] = [++this.#requestCount, menu];
+    const lostText = `The chosen ${kind} is not connected. Connect it, or turn the ${kind} on again to use the default one.`;
+    const isLossShown = this.problem === lostText;
     const choice = deviceId ? { deviceId: { exact: deviceId } } : {};
     // A phone opens only one camera at a time.
     if (kind === "camera" && this.kind === kind) {
@@ -139,12 +142,11 @@ export class DeviceSlot {
       this.#setCapture(capture, kind, "");
       return true;
     } catch (error) {
-      // Firefox lists no device until one is open, so the menu would never learn of the loss.
-      const isLost = kind !== "screen" && deviceId !== "" && deviceId === menu.deviceId && isMissingDevice(error);
-      if (isLost) {
+      const isLost = kind !== "screen" && deviceId !== "" && isMissingDevice(error);
+      if (isLost && isLossShown && requestCount === this.#requestCount) {
         menu.deviceId = "";
+        return this.openDevice(kind, menu);
       }
-      const lostText = `The chosen ${kind} is not connected. Turn the ${kind} on again to use the default one.`;
       this.#setProblem(requestCount, isLost ? lostText : describeError(kind, error));
       if (kind === "screen") {
         setTimeout(() => this.#setProblem(requestCount, ""), SCREEN_PROBLEM_DURATION_MS);
@@ -202,18 +204,22 @@ export class DeviceMenu {
   }
 
   /**
-   * Fills the menu. If the chosen device is gone, it chooses the default one and returns true.
+   * Fills the menu, and returns whether the default speaker has replaced one that is gone. A microphone or a camera stays
+   * chosen, since another one could disclose what it hides.
    * @param {MediaDeviceInfo[]} allDevices
    */
   showDevices(allDevices) {
     const devices = allDevices.filter(({ kind, label }) => kind === this.#kind && label);
     // A browser lists no device of a kind until the page may use it.
-    const isLost =
-      this.deviceId !== "" && devices.length > 0 && devices.every(({ deviceId }) => deviceId !== this.deviceId);
+    const isUnlisted = this.deviceId !== "" && devices.every(({ deviceId }) => deviceId !== this.deviceId);
+    const isLost = isUnlisted && devices.length > 0 && this.#kind === "audiooutput";
     this.deviceId = isLost ? "" : this.deviceId;
     const options = devices
       .filter(({ deviceId }) => deviceId !== "default")
       .map(({ label, deviceId }) => new Option(label, deviceId, false, deviceId === this.deviceId));
+    if (isUnlisted && !isLost) {
+      options.push(new Option("Your earlier choice", this.deviceId, false, true));
+    }
     this.#select.replaceChildren(new Option("Default", ""), ...options);
     return isLost;
   }
