@@ -164,3 +164,31 @@ fn viewer_repeats_its_requests_to_a_stalled_relay() {
     assert!(network.get_first_relay().fanout.is_subscribed(link));
     assert!(network.key_cursor_count > initial_count);
 }
+
+/// A known issue: the gaps are too far apart to count as one defect.
+#[test]
+#[should_panic(expected = "the viewer kept its relay")]
+fn viewer_leaves_a_relay_that_skips_one_bundle_in_3_s() {
+    let mut network = Network::start();
+    (network.has_roster, network.has_frames) = (true, true);
+    for _ in 0..10 {
+        network.run_for(3);
+        let bundle = network.seal_bundle();
+        network.relays[1 - network.used_relays[0]].bundles.push_back(bundle);
+    }
+    assert!(network.gap_sizes.len() <= 10, "the miss has grown: {:?}", network.gap_sizes);
+    assert!(network.used_relays.len() == 2, "the viewer kept its relay, with {} gaps", network.gap_sizes.len());
+}
+
+/// A known issue: the publisher's clock could be that much slower.
+#[test]
+#[should_panic(expected = "the viewer kept its relay")]
+fn viewer_leaves_a_relay_that_falls_behind_by_an_eighth() {
+    let mut network = Network::start();
+    (network.has_roster, network.has_frames) = (true, true);
+    network.run_for(2);
+    network.get_first_relay().forwarding_interval_ms = 45;
+    network.run_for(30);
+    let backlog_count = network.get_first_relay().bundles.len();
+    assert!(network.used_relays.len() == 2, "the viewer kept its relay, which holds {backlog_count} bundles back");
+}

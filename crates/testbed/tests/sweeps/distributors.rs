@@ -4,6 +4,7 @@ use blindrelay_testbed::scenario::Scenario;
 use blindrelay_testbed::sim::{FaultConfig, Sweep, simulate};
 
 use crate::assert_seeds_pass;
+use crate::known_miss::assert_bound_holds;
 
 /// Returns an audio broadcast with the `cluster` keys, the `broadcast` keys and the tables of `rest`.
 fn create_broadcast(cluster: &str, broadcast: &str, rest: &str) -> Scenario {
@@ -298,6 +299,18 @@ fn publisher_behind_a_long_queue_sends_every_frame() {
     }
 }
 
+/// A known issue: a generation is stored a round trip after its draw, and expires before the next one is.
+#[test]
+#[should_panic(expected = "frames are lost")]
+fn publisher_with_a_round_trip_of_2100_ms_sends_every_frame() {
+    let events = create_growing_queue("publisher:b", 2100);
+    let scenario = create_broadcast("distributor_count = 2", "viewer_count = 4", &events);
+    assert_bound_holds("frames are lost, in percent", 1..=8, 0.1, 30.0, |seed| {
+        let report = simulate(&Scenario { seed, ..scenario.clone() }, &FaultConfig::default()).report;
+        100.0 - report.viewers.total.deliveries.all.delivered_percent.unwrap()
+    });
+}
+
 /// Its roster view stays fresh, but its shares are stored too late to seal all frames.
 #[test]
 fn standby_replaces_a_publisher_whose_round_trip_leaves_gaps_between_generations() {
@@ -327,10 +340,15 @@ fn viewers_lose_no_frame_behind_slow_distributors() {
 
 /// The viewers need the roster to join another distributor, and the publisher seals for 2.5 s without it.
 fn assert_keys_outlast_a_roster_outage_during_a_failover(outage_s: u32) {
-    for start_ms in (5600..7000).step_by(200) {
+    assert_keys_outlast_a_roster_outage("", outage_s);
+}
+
+fn assert_keys_outlast_a_roster_outage(first_events: &str, outage_s: u32) {
+    for start_ms in (5600..7400).step_by(200) {
         let at_s = f64::from(start_ms) / 1000.0;
         let events = format!(
-            "event = [{{ at_s = 5, action = 'kill', target = 'distributor:random' }},\n\
+            "link.distant = {{ rtt_ms = 600 }}\n\
+             event = [{first_events}{{ at_s = 5, action = 'kill', target = 'distributor:random' }},\n\
                       {{ at_s = {at_s:?}, action = 'partition', target = 'roster:all', duration_s = {outage_s} }}]"
         );
         let scenario = create_broadcast("distributor_count = 2", "viewer_count = 6", &events);
@@ -347,6 +365,14 @@ fn frames_get_their_key_after_a_short_roster_outage_during_a_failover() {
 #[test]
 fn frames_get_their_key_after_a_long_roster_outage_during_a_failover() {
     assert_keys_outlast_a_roster_outage_during_a_failover(13);
+}
+
+/// A known issue: these viewers need longer for their move than the publisher allows.
+#[test]
+#[should_panic(expected = "frames lacked their key")]
+fn frames_of_distant_viewers_get_their_key_after_a_long_roster_outage_during_a_failover() {
+    let event = "{ at_s = 2.5, action = 'set_link', target = 'viewer:random', count = 6, link = 'distant' },";
+    assert_keys_outlast_a_roster_outage(event, 13);
 }
 
 /// The restarted publisher is so distant that it reserves the number under which the standby goes live.
