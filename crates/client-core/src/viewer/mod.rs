@@ -294,7 +294,7 @@ impl ViewerNode {
                     let endpoint = &self.connection.endpoint;
                     let status = self.media_link.and_then(|previous| endpoint.get_status(previous));
                     if let Some(rate) = status.map(|it| it.receive_rate).or(endpoint.find_narrow_rate(now.instant))
-                        && !self.connection.selector.is_comparison(link)
+                        && !self.connection.selector.expects_improvement(link)
                     {
                         self.connection.endpoint.send(link, &Message::ReceiveRate(rate as u32));
                     }
@@ -304,7 +304,9 @@ impl ViewerNode {
                     self.send_subscription(link);
                     self.send_key_cursor(link);
                     // Such a trial's video starts between keyframes, so its relay requests none.
-                    if self.connection.selector.is_comparison(link) && self.renditions.is_video_omitted(now.instant) {
+                    if self.connection.selector.expects_improvement(link)
+                        && self.renditions.is_video_omitted(now.instant)
+                    {
                         self.keyframe_requests.record_request();
                         self.keyframe_requests.send_due_request(now.instant, Some(link), &mut self.connection.endpoint);
                     }
@@ -462,7 +464,7 @@ impl ViewerNode {
         let start =
             if self.is_resuming { Start::Recent(0) } else { last_sequence.map_or(Start::Keyframe, Start::After) };
         let mut renditions = self.renditions.request();
-        if self.connection.selector.is_comparison(link) {
+        if self.connection.selector.expects_improvement(link) {
             // The trial must show that it delivers video, without waiting for a keyframe.
             renditions.current = renditions.current.max(1).min(renditions.max);
         }

@@ -30,6 +30,9 @@ const FALSE_SILENCE_PROBABILITY: f64 = 1e-4;
 /// The same for a silence that another node has found too, on its own path to the relay.
 const FALSE_CONFIRMED_SILENCE_PROBABILITY: f64 = 0.05;
 
+/// A relay's report of a fault of its source explains a defect that starts within this time of it.
+const REPORT_WINDOW: Duration = Duration::from_secs(2);
+
 /// A reason for suspicion, and the start of the period in which there has been one.
 pub type Suspicion = Option<(FailoverReason, Instant)>;
 
@@ -40,6 +43,8 @@ struct Defect {
     start: Instant,
     /// The latest time at which it applied. A missing layer does so until the next delivery.
     latest: Instant,
+    /// Whether the relay reported a fault of its source at about `start`.
+    is_reported: bool,
 }
 
 pub(crate) struct LinkMonitor {
@@ -184,12 +189,25 @@ impl LinkMonitor {
 
     pub fn record_defect(&mut self, now: Instant, reason: FailoverReason) {
         self.last_gap = self.last_gap.max((reason == FailoverReason::WithheldFrames).then_some(now));
-        self.defect = Some(Defect { reason, start: self.defect.map_or(now, |defect| defect.start), latest: now });
+        let start = self.defect.map_or(now, |defect| defect.start);
+        let is_reported = self.defect.is_some_and(|defect| defect.is_reported)
+            || (now < start + REPORT_WINDOW && self.has_recent_source_fault(now));
+        self.defect = Some(Defect { reason, start, latest: now, is_reported });
     }
 
     /// Returns whether the link has left out audio or data so recently that the video may still be undecodable.
     pub fn has_gap(&self, now: Instant) -> bool {
         self.last_gap.is_some_and(|time| now < time + MAX_KEYFRAME_AGE)
+    }
+
+    fn has_recent_source_fault(&self, now: Instant) -> bool {
+        self.last_source_fault.is_some_and(|time| now < time + REPORT_WINDOW)
+    }
+
+    /// Returns whether the relay's own report shows that it lacks media now. Unlike `is_defect_upstream`, that ends for a
+    /// defect which was there long before the report, as on a narrow own link.
+    pub fn is_relay_deficient(&self, now: Instant) -> bool {
+        self.defect.map_or_else(|| self.has_recent_source_fault(now), |defect| defect.is_reported)
     }
 
     pub fn is_defect_upstream(&self) -> bool {

@@ -129,7 +129,7 @@ impl RelaySelector {
             }
         }
         let goal = self.search.goal?;
-        let missing_count = Some(self.get_missing_count(goal)).filter(|count| *count > 0)?;
+        let missing_count = Some(self.get_missing_count(now, goal)).filter(|count| *count > 0)?;
         let answers = self.attempts.iter().enumerate().filter(|(_, it)| it.is_open() && it.answered_at.is_some());
         if let Some((score, index)) = answers.map(|(index, it)| (self.get_score(now, it, endpoint), index)).min() {
             let is_pending = |attempt: &&Attempt| attempt.answered_at.is_none();
@@ -212,7 +212,7 @@ impl RelaySelector {
             let response = if endpoint.is_responder_busy(link) { Response::Overload } else { Response::Absence };
             self.record_refusal(now, &contact, response, 0);
             self.record_failure(now, contact, false);
-        } else if is_unsuitable && goal == Goal::Comparison && load >= HIGH_LOAD {
+        } else if is_unsuitable && goal == Goal::Comparison && load >= HIGH_LOAD && !self.is_relay_deficient(now) {
             // A relay whose viewers are congested too shares the bottleneck, and even handshakes add to it.
             self.pause_comparisons(now, 1, true);
         } else if is_unsuitable && matches!(goal, Goal::Replacement | Goal::Preference { .. } | Goal::Spare) {
@@ -333,6 +333,8 @@ impl RelaySelector {
             LinkMonitor::new(now, self.role.get_stall_timeout(), self.role == SelectorRole::Publisher, status);
         monitor.is_resumption = self.links.iter().any(|link| link.monitor.is_proven() && link.monitor.is_silent());
         let (greeting, is_comparison) = (self.attempts.remove(index).greeting, loss.is_some());
+        let follows_deficient_relay =
+            self.selected_links().any(|link| link.monitor.has_defect() && link.monitor.is_relay_deficient(now));
         let state = LinkState::Trial;
         self.links.push(ActiveLink {
             id: link,
@@ -341,6 +343,7 @@ impl RelaySelector {
             state,
             monitor,
             is_comparison,
+            follows_deficient_relay,
             spare_delay: get_spare_delay(endpoint.get_channel_binding(link)),
             departure: None,
             greeting,

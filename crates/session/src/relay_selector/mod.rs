@@ -81,6 +81,8 @@ struct ActiveLink {
     monitor: LinkMonitor,
     /// Whether it was activated for a comparison with a degraded link.
     is_comparison: bool,
+    /// Whether the selected link had a defect then, which its relay had reported as its own.
+    follows_deficient_relay: bool,
     /// How long it must have played before the next spare link.
     spare_delay: Duration,
     /// Why and since when the link must be replaced although it works.
@@ -303,10 +305,10 @@ impl RelaySelector {
         self.find_link(link).is_some_and(ActiveLink::is_selected)
     }
 
-    /// Returns whether `link` was activated for a comparison with a degraded link. The own link then has room for more
-    /// than the degraded link delivers.
-    pub fn is_comparison(&self, link: LinkId) -> bool {
-        self.find_link(link).is_some_and(|link| link.is_comparison)
+    /// Returns whether the own link may have room for more than the predecessor of `link` delivers: a train has shown that
+    /// for a comparison, or that relay has stated that it lacks the media itself.
+    pub fn expects_improvement(&self, link: LinkId) -> bool {
+        self.find_link(link).is_some_and(|link| link.is_comparison || link.follows_deficient_relay)
     }
 
     /// Returns whether a degraded link is, or would be, compared with one to another relay.

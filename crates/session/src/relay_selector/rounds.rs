@@ -294,7 +294,7 @@ impl RelaySelector {
             false => ROUND_INTERVAL * 2,
         };
         let max_interval = match goal {
-            Goal::Comparison if !self.is_defect_upstream() => MAX_ROUND_INTERVAL,
+            Goal::Comparison if !self.is_relay_deficient(now) => MAX_ROUND_INTERVAL,
             // A viewer must play within P5's bound of the stream's start, after the polled relay has got it and three round trips.
             _ if (is_stalled && self.is_viewer()) || goal == Goal::Comparison => {
                 (MAX_RESUME_DURATION - VIEWER_STALL_TIMEOUT).saturating_sub(self.get_base_rtt() * 3).max(TRIAL_DURATION)

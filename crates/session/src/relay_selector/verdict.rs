@@ -76,20 +76,22 @@ impl RelaySelector {
     }
 
     /// Returns whether a selected relay states that it lacks the missing media itself, so the own link is not the cause.
-    pub(super) fn is_defect_upstream(&self) -> bool {
-        self.selected_links().any(|link| link.monitor.is_defect_upstream())
+    pub(super) fn is_relay_deficient(&self, now: Instant) -> bool {
+        self.selected_links().any(|link| link.monitor.is_relay_deficient(now))
     }
 
     /// Returns whether `trial` lacks the video that the selected relay lacks. It then costs little, and may be the first
     /// to get it, so it stays while the search goes on.
-    fn shares_defect(&self, trial: &ActiveLink) -> bool {
-        self.is_defect_upstream() && matches!(trial.monitor.get_suspicion(), Some((FailoverReason::MissingLayer, _)))
+    fn shares_defect(&self, now: Instant, trial: &ActiveLink) -> bool {
+        self.is_relay_deficient(now) && matches!(trial.monitor.get_suspicion(), Some((FailoverReason::MissingLayer, _)))
     }
 
     /// Returns how many more links to activate for `goal`.
-    pub(super) fn get_missing_count(&self, goal: Goal) -> usize {
+    pub(super) fn get_missing_count(&self, now: Instant, goal: Goal) -> usize {
         if goal != Goal::Replacement {
-            return usize::from(self.trial_links().all(|trial| goal == Goal::Comparison && self.shares_defect(trial)));
+            return usize::from(
+                self.trial_links().all(|trial| goal == Goal::Comparison && self.shares_defect(now, trial)),
+            );
         }
         let usable_links = self.selected_links().chain(self.trial_links()).filter(|link| !link.needs_replacement());
         self.get_needed_count().saturating_sub(usable_links.count())
@@ -245,7 +247,7 @@ impl RelaySelector {
             }
             Some((_, since)) if monitor.failure.is_some() => now >= since + TRIAL_DURATION,
             _ if goal == Goal::Replacement || is_ahead => false,
-            _ if goal == Goal::Comparison && self.shares_defect(trial) => {
+            _ if goal == Goal::Comparison && self.shares_defect(now, trial) => {
                 self.trial_links().last().is_some_and(|newest| newest.id != trial.id)
                     || now >= monitor.activated_at + MAX_TRIAL_DURATION
             }
@@ -267,7 +269,8 @@ impl RelaySelector {
     pub(super) fn pause_comparisons(&mut self, now: Instant, step_count: u32, was_trial: bool) {
         let max_count = match self.role {
             SelectorRole::ChildRelay => 2,
-            _ if self.is_defect_upstream() => 1,
+            _ if was_trial && self.is_relay_deficient(now) => 1,
+            _ if self.selected_links().any(|link| link.monitor.is_defect_upstream()) => 2,
             _ if was_trial => 6,
             _ => 4,
         };
