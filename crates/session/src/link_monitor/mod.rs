@@ -185,6 +185,9 @@ impl LinkMonitor {
             self.stall_start = now.min(self.stall_start + self.stall_timeout.unwrap_or_default()) + crowd_delay;
             self.crowd_delay = crowd_delay;
         }
+        if let Some(defect) = &mut self.defect {
+            defect.is_reported |= now < defect.start + REPORT_WINDOW;
+        }
     }
 
     pub fn record_defect(&mut self, now: Instant, reason: FailoverReason) {
@@ -325,7 +328,8 @@ impl LinkMonitor {
         }
         // Media arrives in part. That takes long on a slow link too, but on a lossy one it may never become whole.
         let is_overdue = self.get_max_lag(&status).is_some_and(|max_lag| now >= last_progress + max_lag);
-        if is_overdue && status.receive_loss > MAX_TOLERATED_LOSS {
+        let has_lossy_source = status.has_incomplete_media && self.has_recent_source_fault(now);
+        if is_overdue && (status.receive_loss > MAX_TOLERATED_LOSS || has_lossy_source) {
             self.record_defect(now, FailoverReason::Lag);
             // It has lasted for the whole timeout, and the next bundle may end it only briefly.
             self.defect.iter_mut().for_each(|defect| defect.start = defect.start.min(now - SOURCE_TIMEOUT));

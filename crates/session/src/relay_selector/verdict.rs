@@ -258,7 +258,7 @@ impl RelaySelector {
             // A new link needs a moment to catch up. Any other degradation may overflow a viewer's own link.
             Some((reason, since)) if monitor.has_bad_path() => {
                 now >= since + TRIAL_DURATION
-                    || (self.is_viewer() && (reason != FailoverReason::Lag || !trial.is_comparison))
+                    || (self.is_viewer() && (reason != FailoverReason::Lag || !self.expects_improvement(trial.id)))
             }
             _ => now >= monitor.activated_at + MAX_TRIAL_DURATION,
         }

@@ -84,6 +84,8 @@ pub struct EgressBudget {
     decrease_time: Instant,
     overload_end: Instant,
     recovery_end: Instant,
+    /// Until then a new feed probes for its video: `recovery_end`, unless the links that voted for the overload have left.
+    probing_end: Instant,
     is_congested: bool,
     /// Whether `learned_rate` causes that, rather than the configured limit.
     is_learned_rate_reached: bool,
@@ -116,6 +118,7 @@ impl EgressBudget {
             decrease_time: Instant::ZERO,
             overload_end: Instant::ZERO,
             recovery_end: Instant::ZERO,
+            probing_end: Instant::ZERO,
             is_congested: false,
             is_learned_rate_reached: false,
             is_exhausted: false,
@@ -169,7 +172,7 @@ impl EgressBudget {
     pub fn admit_feed(&mut self, now: Instant, link: &mut Controller, class: LinkClass) {
         let request = link.get_video_request(now);
         // A network that is limited in datagrams may be overloaded without a learned rate.
-        let needs_probe = self.is_learned_rate_reached || now < self.recovery_end;
+        let needs_probe = self.is_learned_rate_reached || now < self.probing_end;
         let (shared_rate, shared_lowest_rate) =
             self.limit.as_ref().map_or((f64::INFINITY, f64::INFINITY), |limit| limit.get_spare_rates(BOTTLENECK_SHARE));
         let mut step_count = match request.get_video_rate() {
@@ -253,7 +256,7 @@ impl EgressBudget {
         self.next_update = now + if self.video_limit.is_some() { 2 * UPDATE_INTERVAL } else { UPDATE_INTERVAL };
         self.has_overload_votes = self.tally.poll_overload();
         let has_limit = self.limit.is_some() || self.video_limit.is_some() || self.spare_rate.is_finite();
-        has_limit || self.has_capped_links || self.has_overload_votes
+        has_limit || self.has_capped_links || self.has_overload_votes || now < self.probing_end
     }
 
     /// Adjusts `learned_rate` to the votes of `links`, which seek `demand`.
@@ -274,6 +277,7 @@ impl EgressBudget {
             self.decrease_time = now;
             self.overload_end = now + OVERLOAD_DURATION;
             self.recovery_end = self.overload_end + RECOVERY_DURATION;
+            self.probing_end = self.recovery_end;
         } else if (self.learned_rate.is_finite() && self.episode.poll_undo(now))
             || self.learned_rate > demand * MAX_SPARE_RATIO
         {
@@ -305,6 +309,9 @@ impl EgressBudget {
         let total_rate = base_rate + priority_rate + sought_rate;
 
         self.update_learned_rate(now, links, total_rate);
+        if links.len() < MIN_LINK_COUNT {
+            self.probing_end = Instant::ZERO;
+        }
         // A lower budget would take nothing more from the links, and would take longer to grow back.
         let min_rate = base_rate + sum_video_rates(&requests[..unbatched_start]);
         self.learned_rate = self.learned_rate.max(min_rate * ROUNDING_MARGIN);
