@@ -2,7 +2,8 @@
 
 use blindrelay_testbed::sim::FaultConfig;
 
-use crate::assert_sweep_passes;
+use crate::known_miss::KnownMiss;
+use crate::{assert_sweep_passes, simulate_seed};
 
 #[test]
 fn viewer_passes_a_remote_relay_that_it_cannot_reach() {
@@ -42,4 +43,20 @@ fn publisher_needs_no_probe_after_leaving_a_relay_that_has_narrowed() {
 #[test]
 fn small_audience_leaves_a_relay_that_withholds_its_readmission() {
     assert_sweep_passes(include_str!("outages/withheld-readmission.toml"), &FaultConfig::default());
+}
+
+/// A known issue: the lag of the lossy relay, its stall and the trial's catch-up add up for single viewers.
+#[test]
+#[should_panic(expected = "P5 is violated")]
+fn every_viewer_leaves_two_lossy_relays_within_3_s() {
+    KnownMiss { max_wait_ms: 6000, max_count: 8 }
+        .assert_p5_holds(1..=64, |seed| simulate_seed(include_str!("outages/lossy-relays-in-turn.toml"), seed));
+}
+
+/// A known issue: the viewers cannot tell the relay's delay from the one that their own number causes.
+#[test]
+#[should_panic(expected = "P5 is violated")]
+fn crowd_leaves_a_relay_that_withholds_its_readmission_within_3_s() {
+    KnownMiss { max_wait_ms: 6500, max_count: 3200 }
+        .assert_p5_holds(1..=1, |seed| simulate_seed(include_str!("outages/withheld-crowd-readmission.toml"), seed));
 }
