@@ -17,11 +17,6 @@ use super::votes::{UPDATE_INTERVAL, VOTE_DECAY, Vote};
 /// Every link has reported on packets that were sent after a decrease within this time.
 const UNDO_DELAY: Duration = UPDATE_INTERVAL.saturating_mul(3);
 
-/// Returns whether `lost_count` exceeds `MAX_LINK_LOSS` by more than runs of losses explain.
-pub fn is_heavy_loss(lost_count: f64, expected_count: f64) -> bool {
-    lost_count > expected_count * MAX_LINK_LOSS + 2.0 * expected_count.sqrt()
-}
-
 /// The loss of all links of a budget since its last decrease.
 #[derive(Default)]
 pub struct Episode {
@@ -47,8 +42,9 @@ impl Episode {
         *self = Self { undo_time, ..Self::default() };
     }
 
+    /// Returns whether the loss exceeds `MAX_LINK_LOSS` by more than runs of losses explain.
     pub fn has_heavy_loss(&self) -> bool {
-        is_heavy_loss(self.lost_count, self.expected_count)
+        self.lost_count > self.expected_count * MAX_LINK_LOSS + 2.0 * self.expected_count.sqrt()
     }
 
     /// Returns whether the budget undoes its decreases now. Call it in each update without a decrease.

@@ -19,7 +19,7 @@ const MIN_VOTER_AGE: Duration = Duration::from_millis(1500);
 /// Runs of losses on a link within P5's limits rarely take this share of a sample.
 const OVERFLOW_LOSS: f64 = 0.5;
 /// The weight of a vote on such a loss or on a shared queue, which are no chance.
-pub const CERTAIN_WEIGHT: i8 = 2;
+const CERTAIN_WEIGHT: i8 = 2;
 /// A queue does not vote while its delay falls by this much each second.
 const MIN_DRAIN_RATE: f64 = 0.1;
 /// At `t` after its decrease, a budget that is in use grows by the share `t² / GROWTH_S³` each second: by a fifth in
@@ -45,8 +45,6 @@ pub struct Vote {
     /// Whether a queue of `BACKGROUND_DELAY_S` stands, and whether a long one or heavy loss does, that the link does not explain.
     pub has_queue: bool,
     pub has_overflow: bool,
-    /// Whether the sample lost most of its packets. That decides the vote if all links together have heavy loss.
-    pub has_lost_most: bool,
     /// The sample's packets, and those of them that were lost.
     pub expected_count: f64,
     pub lost_count: f64,
@@ -98,11 +96,10 @@ impl Voter {
         let standing_delay_s = last_delay_s.min(sample.min_delay_s);
         self.shared_delay_s = if sample.has_small_share() { sample.min_delay_s } else { 0.0 };
         let growth_s = sample.min_delay_s - last_delay_s;
-        let has_lost_most = standing_delay_s <= MIN_SHARED_QUEUE_DELAY_S
-            && !is_outage
-            && sample.lost_count > sample.expected_count * OVERFLOW_LOSS;
         let weight = if standing_delay_s > MIN_SHARED_QUEUE_DELAY_S {
             CERTAIN_WEIGHT * i8::from(growth_s > -MIN_DRAIN_RATE * sample.duration_s)
+        } else if !is_outage && sample.lost_count > sample.expected_count * OVERFLOW_LOSS {
+            CERTAIN_WEIGHT
         } else {
             let has_queue = standing_delay_s > TARGET_DELAY_S;
             let is_queue_decisive = has_queue && (sample.tail_loss_count == 0.0 || growth_s > TARGET_DELAY_S / 4.0);
@@ -116,7 +113,6 @@ impl Voter {
             start: sample.start,
             has_queue: sample.has_small_share() && standing_delay_s > BACKGROUND_DELAY_S,
             has_overflow: sample.has_small_share() && (weight == CERTAIN_WEIGHT || sample.has_heavy_loss()),
-            has_lost_most: has_lost_most && may_vote,
             expected_count: sample.expected_count,
             lost_count: sample.lost_count,
         })
