@@ -1,19 +1,22 @@
-//! Open bugs that the simulator shows. Each test searches many seeds and stops at the first that fails, so that a
-//! change of timing cannot make it pass. After a fix, remove its `should_panic` and its line in docs/known-issues.md.
+//! Open bugs that the simulator shows. Each test searches many seeds for a miss, so that a change of timing cannot make
+//! it pass, and fails if that miss is larger than known. After a fix, remove its `should_panic` and its line in docs/known-issues.md.
+
+mod known_miss;
 
 use blindrelay_testbed::report::{Report, Status};
 use blindrelay_testbed::scenario::Scenario;
 use blindrelay_testbed::sim::{FaultConfig, simulate, simulate_random};
-use rayon::prelude::*;
+
+use self::known_miss::{KnownMiss, assert_bound_holds};
 
 const SEED_COUNT: u64 = 40;
 
+fn simulate_seed(text: &str, seed: u64) -> Report {
+    simulate(&Scenario { seed, ..Scenario::parse(text).unwrap() }, &FaultConfig::default()).report
+}
+
 fn simulate_seeds(text: &str) -> impl Iterator<Item = Report> {
-    let mut scenario = Scenario::parse(text).unwrap();
-    (1..=SEED_COUNT).map(move |seed| {
-        scenario.seed = seed;
-        simulate(&scenario, &FaultConfig::default()).report
-    })
+    (1..=SEED_COUNT).map(move |seed| simulate_seed(text, seed))
 }
 
 fn get_p5_status(report: &Report) -> Status {
@@ -50,7 +53,8 @@ fn viewers_find_the_last_relay() {
 #[test]
 #[should_panic(expected = "P5 is violated")]
 fn viewers_resume_after_a_pause_of_their_zone() {
-    assert_p5_holds(simulate_seeds(include_str!("known-issues/paused-zone.toml")));
+    let text = include_str!("known-issues/paused-zone.toml");
+    KnownMiss { max_wait_ms: 20_000, max_count: 340 }.assert_p5_holds(1..=SEED_COUNT, |seed| simulate_seed(text, seed));
 }
 
 #[test]
@@ -61,32 +65,33 @@ fn browsers_resume_at_a_relay_that_has_just_restarted() {
 #[test]
 #[should_panic(expected = "5 s after the restart")]
 fn browsers_play_soon_after_the_restart_of_a_zone_behind_a_narrow_link() {
-    for report in simulate_seeds(include_str!("known-issues/browsers-of-dead-zone.toml")) {
-        let second = &report.viewers.timeline[30];
-        assert_eq!(second.playing_count, second.viewer_count, "some listeners do not play 5 s after the restart");
-    }
+    assert_bound_holds("listeners that do not play 5 s after the restart", 1..=SEED_COUNT, 0.0, 50.0, |seed| {
+        let second = &simulate_seed(include_str!("known-issues/browsers-of-dead-zone.toml"), seed).viewers.timeline[30];
+        (second.viewer_count - second.playing_count) as f64
+    });
 }
 
 #[test]
 #[should_panic(expected = "P5 is violated")]
 fn listeners_on_narrow_links_resume_after_a_relay_failure() {
-    assert_p5_holds(simulate_seeds(include_str!("known-issues/narrow-failover.toml")));
+    let text = include_str!("known-issues/narrow-failover.toml");
+    KnownMiss { max_wait_ms: 6500, max_count: 12 }.assert_p5_holds(1..=SEED_COUNT, |seed| simulate_seed(text, seed));
 }
 
 /// About one seed of 100 fails.
 #[test]
 #[should_panic(expected = "P5 is violated")]
 fn viewers_resume_when_they_fill_the_last_relay_of_their_zone() {
-    let scenario = Scenario::parse(include_str!("known-issues/full-zone-survivor.toml")).unwrap();
-    let simulate_seed = |seed| simulate(&Scenario { seed, ..scenario.clone() }, &FaultConfig::default()).report;
-    let reports = (1..=10 * SEED_COUNT).par_bridge().map(simulate_seed);
-    assert_p5_holds(reports.find_any(|report| get_p5_status(report) == Status::Violated).into_iter());
+    let text = include_str!("known-issues/full-zone-survivor.toml");
+    KnownMiss { max_wait_ms: 7000, max_count: 60 }
+        .assert_p5_holds(1..=10 * SEED_COUNT, |seed| simulate_seed(text, seed));
 }
 
 #[test]
 #[should_panic(expected = "P5 is violated")]
 fn viewers_regain_their_video_after_the_ingest_relay_narrows() {
-    assert_p5_holds(simulate_seeds(include_str!("known-issues/narrow-ingest-relay.toml")));
+    let text = include_str!("known-issues/narrow-ingest-relay.toml");
+    KnownMiss { max_wait_ms: 6000, max_count: 12 }.assert_p5_holds(1..=SEED_COUNT, |seed| simulate_seed(text, seed));
 }
 
 #[test]
@@ -97,21 +102,24 @@ fn remote_viewers_regain_their_video_after_a_second_of_heavy_loss() {
 #[test]
 #[should_panic(expected = "audio resumes late")]
 fn audio_resumes_through_the_narrow_link_of_a_dead_zone() {
-    for report in simulate_seeds(include_str!("known-issues/dead-zone.toml")) {
-        assert!(report.viewers.total.resume_ms.max <= Some(3000), "audio resumes late:\n{report}");
-    }
+    assert_bound_holds("audio resumes late", 1..=SEED_COUNT, 3000.0, 7000.0, |seed| {
+        simulate_seed(include_str!("known-issues/dead-zone.toml"), seed).viewers.total.resume_ms.max.unwrap() as f64
+    });
 }
 
 #[test]
 #[should_panic(expected = "P5 is violated")]
 fn viewers_on_distant_links_keep_p5() {
-    assert_p5_holds(simulate_seeds(include_str!("../../../scenarios/far-links.toml")));
+    let text = include_str!("../../../scenarios/far-links.toml");
+    KnownMiss { max_wait_ms: 6000, max_count: 12 }
+        .assert_p5_holds(1..=2 * SEED_COUNT, |seed| simulate_seed(text, seed));
 }
 
 #[test]
 #[should_panic(expected = "P5 is violated")]
 fn every_random_schedule_keeps_p5() {
-    assert_p5_holds((91_000_000..91_001_000).map(|seed| simulate_random(seed).report));
+    KnownMiss { max_wait_ms: 20_000, max_count: 60 }
+        .assert_p5_holds(91_000_000..=91_000_999, |seed| simulate_random(seed).report);
 }
 
 /// This schedule stalled with wire version 3. Its cause was not fixed, so a change of timing can show it again.
@@ -135,6 +143,7 @@ fn audience_returns_after_a_restart_behind_a_distant_lossy_hop() {
         assert!(report.calls.setup_ms.max.max(report.calls.resume_ms.max) <= Some(3000), "{report}");
         let resume_s = report.viewers.total.restart_resume_ms.max.unwrap() as f64 / 1000.0;
         assert!(5.0 + resume_s < report.duration_s, "{report}");
+        KnownMiss { max_wait_ms: 18_000, max_count: 34 }.assert_covers(report);
     }
     assert_p5_holds(reports.into_iter());
 }
@@ -142,7 +151,8 @@ fn audience_returns_after_a_restart_behind_a_distant_lossy_hop() {
 #[test]
 #[should_panic(expected = "P5 is violated")]
 fn audience_returns_within_3_s_of_a_restart_on_a_narrow_uplink() {
-    assert_p5_holds(simulate_seeds(include_str!("known-issues/restart-on-narrow-uplink.toml")));
+    let text = include_str!("known-issues/restart-on-narrow-uplink.toml");
+    KnownMiss { max_wait_ms: 7000, max_count: 400 }.assert_p5_holds(1..=SEED_COUNT, |seed| simulate_seed(text, seed));
 }
 
 /// Returns the runs in which 300 listeners return to a publisher that computes `handshake_rate` handshakes a second.
@@ -161,7 +171,9 @@ fn audience_returns_within_3_s_of_a_restart_if_its_handshakes_take_2_s() {
 #[test]
 #[should_panic(expected = "P5 is violated")]
 fn audience_returns_within_3_s_of_a_restart_if_its_handshakes_take_4_s() {
-    assert_p5_holds(simulate_cpu_bound_restarts(75));
+    let reports = Vec::from_iter(simulate_cpu_bound_restarts(75));
+    reports.iter().for_each(|report| _ = KnownMiss { max_wait_ms: 6500, max_count: 400 }.assert_covers(report));
+    assert_p5_holds(reports.into_iter());
 }
 
 #[test]

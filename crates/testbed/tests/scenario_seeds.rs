@@ -39,7 +39,7 @@ fn call_links_passes_on_20_seeds() {
 #[should_panic(expected = "P5 is violated")]
 fn video_of_call_links_returns_within_3_s_of_a_narrow_period() {
     let scenario = load_scenario("call-links");
-    KnownMiss { max_wait_ms: 12_000, max_count: 24 }.assert_p5_holds(1..=80, |seed| {
+    KnownMiss { max_wait_ms: 6500, max_count: 8 }.assert_p5_holds(1..=80, |seed| {
         simulate(&Scenario { seed, ..scenario.clone() }, &FaultConfig::default()).report
     });
 }

@@ -1,5 +1,7 @@
 //! Fault cases that need the whole system, and the simulator's own guarantees.
 
+mod known_miss;
+
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -7,6 +9,8 @@ use blindrelay_testbed::report::Report;
 use blindrelay_testbed::scenario::Scenario;
 use blindrelay_testbed::sim::{FaultConfig, simulate, simulate_random};
 use rayon::prelude::*;
+
+use self::known_miss::KnownMiss;
 
 /// A small broadcast with 15% loss on every link.
 struct Case {
@@ -87,6 +91,7 @@ fn schedules_that_exposed_defects_pass() {
 #[should_panic(expected = "P5 is missed in part")]
 fn random_fault_schedules_keep_every_promise_and_recover() {
     let mut reports: Vec<_> = (0..24).into_par_iter().map(|seed| simulate_random(seed).report).collect();
+    reports.iter().for_each(|report| _ = KnownMiss { max_wait_ms: 10_000, max_count: 20 }.assert_covers(report));
     let partial_misses: Vec<_> = reports.iter_mut().filter_map(|it| Some((it.seed, it.take_partial_miss()?))).collect();
     for report in reports {
         assert!(report.list_failures().is_empty(), "{report}");

@@ -3,6 +3,8 @@
 mod bitrate;
 mod ingest_failover;
 mod keyframe_requests;
+#[path = "../known_miss/mod.rs"]
+mod known_miss;
 mod live_audio;
 mod narrow_drain;
 mod narrow_ingest;

@@ -63,6 +63,7 @@ fn drain_loses_no_frame_on_a_link_with_room_for_one_copy() {
 #[test]
 #[should_panic(expected = "a planned move loses frames")]
 fn drain_loses_no_frame_on_a_link_that_barely_carries_one_copy() {
-    let seed = (0..200).into_par_iter().find_any(|seed| count_missing_frames(1400.0, *seed) > 0);
-    assert_eq!(seed, None, "a planned move loses frames");
+    crate::known_miss::assert_bound_holds("a planned move loses frames", 0..=199, 0.0, 350.0, |seed| {
+        count_missing_frames(1400.0, seed) as f64
+    });
 }

@@ -8,6 +8,7 @@ use blindrelay_proto::Track;
 use rayon::prelude::*;
 
 use crate::MAX_BACKLOG;
+use crate::known_miss::assert_bound_holds;
 use crate::network::Network;
 
 const INPUT_START_MS: u64 = 1000;
@@ -142,7 +143,9 @@ fn video_resumes_within_3_s_despite_an_outbound_link_of_100_kbps() {
 #[should_panic(expected = "the input is throttled")]
 fn narrow_inbound_link_does_not_throttle_a_blocking_input() {
     let case = Case { bandwidth_kbps: 400.0, mode: InputMode::Blocking, video_kbps: &[800], ..INBOUND_CASE };
-    case.assert_outcomes(12, "the input is throttled", |outcome| outcome.received_kbps >= 800);
+    assert_bound_holds("the input is throttled", 0..=11, 0.0, 600.0, |seed| {
+        800.0 - case.run_seed(seed).received_kbps as f64
+    });
 }
 
 #[test]
@@ -162,7 +165,8 @@ fn restart_of_another_relay_does_not_return_the_publisher_to_a_narrow_one() {
 #[test]
 #[should_panic(expected = "the highest rendition is absent")]
 fn narrow_inbound_link_does_not_remove_the_highest_rendition() {
-    RENDITION_CASE.assert_outcomes(12, "the highest rendition is absent", |outcome| outcome.received_kbps >= 900);
+    let measure_shortfall = |seed| 900.0 - RENDITION_CASE.run_seed(seed).received_kbps as f64;
+    assert_bound_holds("the highest rendition is absent", 0..=11, 0.0, 850.0, measure_shortfall);
 }
 
 #[test]

@@ -98,6 +98,7 @@ fn assert_calls_leave_relay(keys: &str, first_seed_offset: u64) {
     let late_video_count = AtomicUsize::new(0);
     let sweep = Sweep::run(&scenario, SEED_COUNT, |scenario| {
         let mut report = simulate_judged(scenario, &FaultConfig::default());
+        KnownMiss { max_wait_ms: 8000, max_count: 8 }.assert_covers(&report);
         late_video_count.fetch_add(report.take_partial_miss().iter().len(), Ordering::Relaxed);
         report
     });
@@ -145,13 +146,12 @@ fn calls_leave_a_narrow_relay_for_one_that_was_narrow_before() {
 }
 
 #[test]
-#[should_panic(expected = "P5: ")]
+#[should_panic(expected = "P5 is violated")]
 fn calls_keep_p5_when_two_relays_narrow_in_turn() {
     let scenario = create_successive_narrowing();
-    for seed in 1..=crate::MAX_SEARCHED_SEED_COUNT {
-        let report = simulate_judged(&Scenario { seed, ..scenario.clone() }, &FaultConfig::default());
-        assert!(report.list_violations().is_empty(), "seed {seed}: {:?}", report.list_violations());
-    }
+    KnownMiss { max_wait_ms: 12_000, max_count: 8 }.assert_p5_holds(1..=crate::MAX_SEARCHED_SEED_COUNT, |seed| {
+        simulate_judged(&Scenario { seed, ..scenario.clone() }, &FaultConfig::default())
+    });
 }
 
 /// Some parties cannot reach one relay, so their standby is not their peer's.

@@ -6,7 +6,7 @@ use blindrelay_testbed::report::{ExpectationReport, Report};
 use blindrelay_testbed::scenario::Scenario;
 use blindrelay_testbed::sim::{Bottleneck, BottleneckScope, FaultConfig, simulate};
 
-use crate::known_miss::KnownMiss;
+use crate::known_miss::{KnownMiss, assert_known_size};
 use crate::{
     SEED_COUNT, assert_no_seed_misses, assert_seeds_meet_bounds, assert_seeds_pass, assert_sweep_and_seeds_pass,
     assert_sweep_passes, simulate_judged,
@@ -116,7 +116,14 @@ fn a_relay_failure_at_a_datagram_limit_causes_no_collapse() {
         broadcast = [{ name = 'b', media = 'thin', ramp_s = 2, viewer_count = 80, joins_per_s = 1, removals_per_s = 1 }]
         event = [{ at_s = 16, action = 'kill', target = 'relay:busiest' }]";
     let text = create_scenario_text(workload, "'viewers.all.delivered_percent' = { min = 90 }");
-    assert_sweep_and_seeds_pass(&text, &[1], &limit_datagrams(measure_demand(&text, BottleneckScope::Clients), 1.25));
+    let fault_config = limit_datagrams(measure_demand(&text, BottleneckScope::Clients), 1.25);
+    let create_report = |scenario: &Scenario| {
+        let report = simulate_judged(scenario, &fault_config);
+        KnownMiss { max_wait_ms: 18_000, max_count: 240 }.assert_covers(&report);
+        report
+    };
+    assert_seeds_meet_bounds(&text, &[1], create_report);
+    assert_seeds_pass(&Scenario::parse(&text).unwrap(), SEED_COUNT, create_report);
 }
 
 #[test]
@@ -129,6 +136,7 @@ fn repair_does_not_multiply_the_load_on_a_short_queue() {
         limit_datagrams(Bottleneck { max_queue_delay: Duration::from_millis(25), ..demand.clone() }, 1.1);
     let create_report = |scenario: &Scenario| {
         let mut simulation = simulate(scenario, &fault_config);
+        KnownMiss { max_wait_ms: 20_000, max_count: 500 }.assert_covers(&simulation.report);
         let offered_count: u64 = simulation.offered_loads[10..20].iter().map(|load| load.datagram_count).sum();
         let load_ratio = offered_count as f64 / 10.0 / demand.datagrams_per_s;
         simulation.report.expectations.push(create_upper_bound(
@@ -269,7 +277,7 @@ fn call_audio_returns_after_both_links_were_limited_to_60_kbps() {
 #[test]
 #[should_panic(expected = "P5 is violated")]
 fn call_video_returns_within_3_s_after_both_links_were_limited_to_60_kbps() {
-    KnownMiss { max_wait_ms: 9000, max_count: 9 }
+    KnownMiss { max_wait_ms: 7500, max_count: 6 }
         .assert_p5_holds(1..=40, |seed| crate::simulate_seed(&create_call_dip_text(), seed));
 }
 
@@ -295,6 +303,7 @@ fn everyone_plays_within_3_s_of_the_end_of_a_twofold_network_overload() {
 #[should_panic(expected = "the slowest join takes")]
 fn viewers_join_during_a_twofold_network_overload() {
     let join_ms = simulate_full_network(JOINING_VIEWERS, 2.0).viewers.total.join_ms.max.unwrap();
+    assert_known_size(join_ms as f64, 18_000.0);
     assert!(join_ms <= 3000, "the slowest join takes {join_ms} ms");
 }
 

@@ -1,9 +1,9 @@
 //! Failover after faults whose effect depends on an earlier fault or on a second relay.
 
-use blindrelay_testbed::report::Status;
 use blindrelay_testbed::scenario::Scenario;
 use blindrelay_testbed::sim::FaultConfig;
 
+use crate::known_miss::{KnownMiss, assert_bound_holds};
 use crate::{assert_seeds_meet_bounds, assert_sweep_and_seeds_pass, assert_sweep_passes, simulate_judged};
 
 const ALTER_ALL_FRAMES: &str = "action = 'tamper', mode = 'alter', percent = 100, replace = true";
@@ -155,26 +155,18 @@ fn viewers_find_the_stream_when_no_relay_reaches_another() {
     assert_broadcast_survives("action = 'partition', target = 'relay:all', peer = 'relay:all'", 0, SHORT_FREEZE);
 }
 
-/// Searches so many seeds that a change of timing cannot hide an open bug.
-fn assert_p5_holds_on_200_seeds(text: &str) {
-    let scenario = Scenario::parse(text).unwrap();
-    for seed in 1..=200 {
-        let report = simulate_judged(&Scenario { seed, ..scenario.clone() }, &FaultConfig::default());
-        let is_violated = report.promises.iter().any(|it| it.name == "P5" && it.status == Status::Violated);
-        assert!(!is_violated, "P5 is violated:\n{report}");
-    }
-}
-
 #[test]
 #[should_panic(expected = "P5 is violated")]
 fn viewers_leave_a_narrow_site_within_3_s() {
-    assert_p5_holds_on_200_seeds(include_str!("../known-issues/degraded-site.toml"));
+    let text = include_str!("../known-issues/degraded-site.toml");
+    KnownMiss { max_wait_ms: 9000, max_count: 12 }.assert_p5_holds(1..=200, |seed| crate::simulate_seed(text, seed));
 }
 
 #[test]
 #[should_panic(expected = "P5 is violated")]
 fn ingest_relay_that_forges_some_replies_delays_no_join() {
-    assert_p5_holds_on_200_seeds(include_str!("../known-issues/forged-replies.toml"));
+    let text = include_str!("../known-issues/forged-replies.toml");
+    KnownMiss { max_wait_ms: 14_000, max_count: 20 }.assert_p5_holds(1..=200, |seed| crate::simulate_seed(text, seed));
 }
 
 #[test]
@@ -230,7 +222,9 @@ fn one_isolated_relay_freezes_no_broadcast_on_any_seed() {
 #[test]
 #[should_panic(expected = "frozen_percent")]
 fn two_relays_that_lose_each_other_freeze_no_broadcast_on_an_uplink_with_room_for_one_copy() {
-    assert_sweep_passes(&create_isolation_text(2), &FaultConfig::default());
+    assert_bound_holds("frozen_percent", 1..=20, 7.5, 50.0, |seed| {
+        crate::simulate_seed(&create_isolation_text(2), seed).viewers.total.deliveries.all.frozen_percent.unwrap()
+    });
 }
 
 /// The relay drops its acknowledgements of key updates from the moment at which a removal needs a new key.

@@ -7,7 +7,7 @@ use blindrelay_testbed::scenario::Scenario;
 use blindrelay_testbed::sim::{FaultConfig, Sweep, simulate};
 use rayon::prelude::*;
 
-use crate::known_miss::assert_bound_holds;
+use crate::known_miss::{KnownMiss, assert_bound_holds, assert_known_size};
 use crate::{SEED_COUNT, assert_seeds_pass, simulate_judged};
 
 fn create_scenario(duration_s: u32, cluster: &str, viewer_count: u32, remainder: &str) -> Scenario {
@@ -265,6 +265,7 @@ fn busy_relay_serves_everyone_within_3_s_of_a_pause() {
     for seed in 1..=20 {
         let report = simulate_slow_relay(seed, 24, "ramp_s = 6, viewer_count = 260", event);
         let playing_counts: Vec<_> = (14..21).map(|time_s| get_playing_count(&report, time_s)).collect();
+        assert_known_size(playing_counts.iter().map(|count| 260 - count).sum::<u64>() as f64, 60.0);
         assert_eq!(playing_counts, [260; 7], "viewers still wait");
     }
 }
@@ -288,6 +289,7 @@ fn busy_relay_resumes_video_within_3_s_of_a_pause() {
     let event = "event = [{ at_s = 11.3, action = 'pause', target = 'relay:all', duration_s = 2 }]";
     for seed in 1..=200 {
         let mut report = simulate_slow_relay(seed, 22, "ramp_s = 6, viewer_count = 260", event);
+        KnownMiss { max_wait_ms: 12_000, max_count: 300 }.assert_covers(&report);
         assert_eq!(report.take_partial_miss(), None, "P5 is missed in part");
     }
 }
@@ -310,6 +312,7 @@ fn list_video_counts() -> Vec<f64> {
 #[should_panic(expected = "viewers have video")]
 fn full_relay_keeps_the_video_of_as_many_viewers_as_at_its_capacity() {
     let mean_count = list_video_counts().iter().sum::<f64>() / 20.0;
+    assert_known_size(335.0 - mean_count, 120.0);
     assert!(mean_count >= 335.0 * 0.92, "{mean_count} viewers have video");
 }
 

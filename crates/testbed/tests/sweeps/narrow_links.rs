@@ -48,9 +48,12 @@ fn publisher_loses_no_audio_behind_a_long_queue_or_a_policer_below_the_video_rat
 }
 
 #[test]
-#[should_panic(expected = "a bound is missed")]
+#[should_panic(expected = "audio is lost")]
 fn publisher_loses_no_audio_behind_a_policer_on_any_seed() {
-    crate::assert_no_seed_misses_a_bound(&create_uplink_text(POLICER_KEYS), crate::MAX_SEARCHED_SEED_COUNT);
+    let (text, seeds) = (create_uplink_text(POLICER_KEYS), 1..=crate::MAX_SEARCHED_SEED_COUNT);
+    crate::known_miss::assert_bound_holds("audio is lost", seeds, 0.1, 10.0, |seed| {
+        100.0 - crate::simulate_seed(&text, seed).expectations[0].value.unwrap()
+    });
 }
 
 #[test]

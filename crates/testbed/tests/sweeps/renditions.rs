@@ -90,7 +90,7 @@ fn call_resumes_its_video_during_the_drop_and_returns_to_the_top_rendition() {
 #[test]
 #[should_panic(expected = "P5 is violated")]
 fn call_has_a_picture_within_3_s_of_a_drop() {
-    KnownMiss { max_wait_ms: 12_000, max_count: 8 }
+    KnownMiss { max_wait_ms: 9000, max_count: 6 }
         .assert_p5_holds(0..=31, |seed| simulate_drop(CALL, "caller:random", &["cable"], seed as usize));
 }
 

@@ -36,7 +36,7 @@ fn bandwidth_dip_passes() {
 #[test]
 #[should_panic(expected = "P5 is violated")]
 fn video_returns_within_3_s_of_a_bandwidth_dip() {
-    KnownMiss { max_wait_ms: 12_000, max_count: 12 }.assert_p5_holds(1..=80, |seed| simulate_seed(BANDWIDTH_DIP, seed));
+    KnownMiss { max_wait_ms: 6000, max_count: 8 }.assert_p5_holds(1..=160, |seed| simulate_seed(BANDWIDTH_DIP, seed));
 }
 
 #[test]

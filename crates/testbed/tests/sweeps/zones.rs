@@ -5,7 +5,8 @@ use blindrelay_testbed::scenario::Scenario;
 use blindrelay_testbed::sim::{FaultConfig, simulate};
 use rayon::prelude::*;
 
-use crate::assert_sweep_passes;
+use crate::known_miss::{KnownMiss, assert_bound_holds};
+use crate::{assert_sweep_passes, simulate_seed};
 
 /// The video of the zone's 100 viewers takes about 90% of the last relay's thread, and the encoder grants no early keyframe.
 const LAST_RELAY: &str = "name = 'zone'\nseed = 1\nduration_s = 17\ncluster = { relay_count = 6, roster_count = 1, zone_count = 2 }
@@ -65,23 +66,17 @@ fn audio_resumes_within_2500_ms_at_the_last_relay_of_a_zone() {
 #[test]
 #[should_panic(expected = "video resumes late")]
 fn video_resumes_within_3_s_at_the_last_relay_of_a_zone() {
-    (1..=400).par_bridge().panic_fuse().for_each(|seed| {
-        let report =
-            simulate(&Scenario { seed, ..Scenario::parse(LAST_RELAY).unwrap() }, &FaultConfig::default()).report;
-        assert!(report.viewers.total.video_resume_ms.max <= Some(3000), "video resumes late:\n{report}");
+    assert_bound_holds("video resumes late", 1..=400, 3000.0, 7000.0, |seed| {
+        simulate_seed(LAST_RELAY, seed).viewers.total.video_resume_ms.max.unwrap() as f64
     });
 }
 
 /// A keyframe follows this failure after 0.2 s, so the crowd needs it and everything since.
 #[test]
-#[should_panic(expected = "video is late")]
+#[should_panic(expected = "P5 is violated")]
 fn no_viewer_lacks_video_for_3_s_if_a_keyframe_follows_the_failure() {
-    let scenario = Scenario::parse(&LAST_RELAY.replace("at_s = 9.3", "at_s = 9.8")).unwrap();
-    let find_miss =
-        |seed| simulate(&Scenario { seed, ..scenario.clone() }, &FaultConfig::default()).report.take_partial_miss();
-    if let Some(details) = (1..41).into_par_iter().find_map_any(find_miss) {
-        panic!("video is late: {details}");
-    }
+    let text = LAST_RELAY.replace("at_s = 9.3", "at_s = 9.8");
+    KnownMiss { max_wait_ms: 9000, max_count: 60 }.assert_p5_holds(1..=40, |seed| simulate_seed(&text, seed));
 }
 
 /// The relays return at 12 s. Until then the zone's link carries no video, so each viewer's trial at home starts without it.
