@@ -6,11 +6,17 @@
 
 **Cause.** Both pages treat a suspension as an outage, from which they resume without a limit. A studio's passphrase form also checked its limit of an hour only when it loaded.
 
-**Fix.** A worker that finds over 30 s of wall-clock time between two ticks stops its media before it sends anything. The source's page hangs up and closes its devices. The studio ends the broadcast,
+**Fix.** A worker that finds over 30 s of wall-clock time between two ticks stops its media before it sends anything. The source's page ends its call and closes its devices. The studio ends the broadcast,
 keeps the texts, and stays off air. A desk goes on listening, since nothing is sent before Accept.
 
 The worker measures the gap, because a page's own timers also stop in a hidden tab and behind a dialog. An outage of the network still resumes by itself: the user is then at the device, and the page says so.
 
-**Cost.** A step of the clock by over 30 s has the same effect. A source who waits on the line must call again if the browser has frozen their tab for that long.
+**Faults of the first fix,** which another model found.
+
+- The source's hang-up redialed the lapsed call in order to end it, so the desk rang for 0.2 s and listed a missed call. The page now drops its client, and sends nothing.
+- Setting the clock forward ended a broadcast, since the monotonic clock stops during sleep on most systems and the two look alike. A gateway ends a session after 15 s of silence, though.
+  After a gap of only the wall clock, the worker holds its client, and probes the old sessions. An answer between 1 and 3 s later lets it continue.
+
+**Cost.** Such a step of the clock interrupts the media for a second more than before, and ends the broadcast if no gateway answers just then. A source who waits on the line must call again if the browser has frozen their tab for 30 s.
 
 **Tests.** "a source whose device wakes…" in `call-conversation.test.js`, and "a studio is off air after its device has slept…" in `studio-broadcast.test.js`.

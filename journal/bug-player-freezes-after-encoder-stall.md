@@ -20,5 +20,8 @@ an IDR picture, and otherwise asks for one.
 
 Cost: with such a stream, a skip holds the picture until the next keyframe, as a join does. Decoding the whole backlog instead was not built: its duration grows with the stall.
 
+A model that tested this found that a stall of the page itself then froze the picture for as long again. The page asked for a keyframe at the live edge, while its timeline went on to play the backlog.
+It now asks only if the queue itself is 5 s long, and the timeline then skips along until that keyframe. The first rule alone still froze after two stalls in a row.
+
 `playback.test.js` checks every start of the decoder, with delayed requests. It replaces an expected failure that required the decoder to be kept. `states.test.js` stops an encoder twice
 for 8 s in Chromium, where both formats had a decoder error before.

@@ -15,8 +15,10 @@ postpone no retry, and only a relay's tunnel gets them for video.
 
 With pinned certificates, one run each, the studio was then live 4.1 s after an outage of 12 s, and 14.7 s after one of 35 s.
 
-**Cost.** After a long outage of the roster, Chromium delays a handshake with a relay by up to about 4 s for five minutes.
+A model that tested this found that those failures delayed later handshakes until the broadcast moved to TCP, also where the free probes would have found the roster. If a working gateway answers a probe, the limit is now 4.
+
+**Cost.** After a long outage of a roster that cannot be probed, Chromium delays a handshake with a relay by up to about 4 s for five minutes.
 
 **What remains.** Only a handshake shows that such a gateway is back, and Chromium allows too few of them to learn that within 3 s. A gateway with a trusted certificate and TCP is probed every 2 s at no cost.
 
-**Tests.** Three in `connector.test.js`, one of them an expected failure, and `striping.test.js`.
+**Tests.** Four in `connector.test.js`, one of them an expected failure, and `striping.test.js`.

@@ -33,7 +33,10 @@ const MAX_RESTART_PENALTY_COUNT = 4;
 const MIN_RETURN_INTERVAL_MS = 4000;
 /** It does so below this count, at which the browser delays a handshake by about 1 s. */
 const MAX_RETURN_PENALTY_COUNT = 8;
-/** A publisher without the roster sends nothing, so it retries the roster's gateways like that up to a delay of about 4 s. */
+/**
+ * A publisher without the roster sends nothing, so it retries the roster's gateways like that up to a delay of about 4 s.
+ * If probes work, it leaves that to them from `MAX_RESTART_PENALTY_COUNT` on, since such a delay would move it to TCP.
+ */
 const MAX_REQUIRED_PENALTY_COUNT = 11;
 /** A carrier no longer works after this long without a message. */
 const SILENCE_TIMEOUT_MS = 1000;
@@ -48,7 +51,7 @@ const UNCLAIMED_TIMEOUT_MS = 5000;
 const GATEWAY_PROBE_INTERVAL_MS = 2000;
 /** Chromium delays a WebSocket by up to 5 s after many failures. */
 const GATEWAY_PROBE_TIMEOUT_MS = 10_000;
-/** That delay doubles with each failure per success, so a working gateway is probed after this many failures. */
+/** That delay doubles with each failure per success, so a working gateway is probed once in this many failures. */
 const MAX_PROBE_FAILURE_COUNT = 6;
 
 /**
@@ -113,6 +116,8 @@ export class Connector {
    */
   #gatewayProbes = new Map();
   #probeFailureCount = 0;
+  /** Whether a working gateway has answered a probe. Nodes are set up alike. */
+  #hasWorkingProbes = false;
   /**
    * The URLs at which a handshake has succeeded.
    * @type {Set<string>}
@@ -278,7 +283,8 @@ export class Connector {
       stallMs >= STALL_START_MS && stallMs < STALL_END_MS && this.#penaltyTimes.length < MAX_STALL_PENALTY_COUNT;
     if (hasWebTransport && !isStalled && this.#urlFailures.has(url)) {
       const intervalMs = pendingCount < MAX_RESTART_PENALTY_COUNT ? RESTART_INTERVAL_MS : BACKGROUND_INTERVAL_MS;
-      const maxCount = request.isReturn ? MAX_RETURN_PENALTY_COUNT : MAX_REQUIRED_PENALTY_COUNT;
+      const maxRequiredCount = this.#hasWorkingProbes ? MAX_RESTART_PENALTY_COUNT : MAX_REQUIRED_PENALTY_COUNT;
+      const maxCount = request.isReturn ? MAX_RETURN_PENALTY_COUNT : maxRequiredCount;
       const mayReturn = this.#isReturnDue(request, now) && pendingCount < maxCount;
       return elapsedMs >= intervalMs || mayReturn || (stallMs >= STALL_START_MS && this.#takeProbePermit(url, now));
     }
@@ -322,11 +328,11 @@ export class Connector {
   }
 
   #recordProbeFailure() {
-    const roundCount = ++this.#probeFailureCount / MAX_PROBE_FAILURE_COUNT;
+    const roundCount = this.#probeFailureCount++ / MAX_PROBE_FAILURE_COUNT;
     const workingUrls = [...this.#connectedUrls].filter((url) => !this.#urlFailures.has(url));
     const url = Number.isInteger(roundCount) && workingUrls[roundCount % workingUrls.length];
     if (url) {
-      probeGateway(url);
+      probeGateway(url).then((isReachable) => (this.#hasWorkingProbes ||= isReachable));
     }
   }
 

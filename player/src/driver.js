@@ -12,6 +12,13 @@ const TICK_INTERVAL_MS = 25;
 const BURST_DELAY_MS = 1;
 /** A longer gap between two ticks is a suspension of the device, whose user may have left meanwhile. */
 const MAX_TICK_GAP_MS = 30_000;
+/**
+ * A step of the wall clock looks the same, but leaves the gateways' sessions open. So an answer on one of them in this period
+ * after the gap disproves a suspension. An earlier message may be from before the gap.
+ */
+const SESSION_CHECK_START_MS = 1000;
+const SESSION_CHECK_END_MS = 3000;
+const NO_TICK_TIMES = { wall: Infinity, monotonic: Infinity };
 /** In these states no known relay is usable, so the site may list other relays or certificates. */
 export const STATES_WITHOUT_RELAY = ["reconnecting", "unreachable", "relays-full", "relays-refuse", "incompatible"];
 export const MANIFEST_REFRESH_INTERVAL_MS = 8000;
@@ -24,6 +31,7 @@ export const HAS_WEB_TRANSPORT = typeof WebTransport === "function";
  * @property {(tunnel: number, message: Uint8Array) => void} handleMessage
  * @property {() => number | undefined} advance
  * @property {() => any} pollEvent
+ * @property {() => void} probeTunnels
  * @property {(url: string) => boolean} [isUplink] Whether a tunnel to `url` may carry a broadcast.
  * @property {(url: string) => boolean} [isReturnTarget] Whether it would lead back into a viewer's zone.
  * @property {() => void} free
@@ -33,10 +41,16 @@ export const HAS_WEB_TRANSPORT = typeof WebTransport === "function";
 export class Driver {
   /** Without ticks, only the client's own timers run. */
   hasTicks = true;
-  /** Is called after a suspension, before the client sends anything. */
-  onSuspension = () => {};
-  /** The Unix time of the last turn that had ticks. A monotonic clock may stop during a suspension. */
-  #tickTime = Infinity;
+  /**
+   * Is called after a suspension, before the client sends anything.
+   * @type {(() => void) | undefined}
+   */
+  onSuspension;
+  /** Both clocks at the last turn, if that had ticks. The monotonic one may stop during a suspension. */
+  #tickTimes = NO_TICK_TIMES;
+  /** When the sessions' check started, while it lasts. */
+  #checkTime = Infinity;
+  #probeTime = -Infinity;
   /** @type {Client | undefined} */
   #client;
   /** @type {Map<number, Tunnel>} */
@@ -53,7 +67,7 @@ export class Driver {
 
   /**
    * Frees the previous client, and closes its tunnels.
-   * @param {Client} client
+   * @param {Client | undefined} client
    */
   setClient(client) {
     [...this.#tunnels.keys()].forEach((id) => this.#closeTunnel(id));
@@ -76,16 +90,22 @@ export class Driver {
   runTurn() {
     clearTimeout(this.#timer);
     this.#timerDeadline = Infinity;
+    this.#detectSuspension();
     const client = this.#client;
     if (!client) {
+      this.#tickTimes = NO_TICK_TIMES;
       return;
     }
-    const turnTime = Date.now();
-    if (turnTime > this.#tickTime + MAX_TICK_GAP_MS) {
-      this.onSuspension();
+    let timeoutMs = TICK_INTERVAL_MS;
+    if (this.#checkTime < Infinity) {
+      if (performance.now() >= this.#probeTime + TICK_INTERVAL_MS) {
+        this.#probeTime = performance.now();
+        client.probeTunnels();
+      }
+    } else {
+      connector.advance();
+      timeoutMs = client.advance() ?? Infinity;
     }
-    connector.advance();
-    const timeoutMs = client.advance() ?? Infinity;
     /** @type {Event[]} */
     const events = [];
     for (let event = client.pollEvent(); event; event = client.pollEvent()) {
@@ -99,8 +119,24 @@ export class Driver {
       connector.recordFrame();
     }
     this.#handleEvents(events);
-    this.#tickTime = this.hasTicks ? turnTime : Infinity;
+    if (!this.hasTicks) {
+      this.#tickTimes = NO_TICK_TIMES;
+    }
     this.scheduleTurn(this.hasTicks ? Math.min(timeoutMs, TICK_INTERVAL_MS) : timeoutMs);
+  }
+
+  #detectSuspension() {
+    const [previous, wall, monotonic] = [this.#tickTimes, Date.now(), performance.now()];
+    this.#tickTimes = { wall, monotonic };
+    if (!this.onSuspension) {
+      return;
+    }
+    if (monotonic > Math.min(previous.monotonic + MAX_TICK_GAP_MS, this.#checkTime + SESSION_CHECK_END_MS)) {
+      this.#checkTime = Infinity;
+      this.onSuspension();
+    } else if (wall > previous.wall + MAX_TICK_GAP_MS) {
+      this.#checkTime = monotonic;
+    }
   }
 
   /**
@@ -120,13 +156,19 @@ export class Driver {
     /** @type {TunnelListener} */
     const listener = {
       handleOpened: () => {
-        if (isCurrent()) {
+        if (this.#checkTime < Infinity) {
+          // Its answers would pass for those of an old session.
+          listener.handleClosed();
+        } else if (isCurrent()) {
           client.handleOpened(id);
           this.scheduleTurn(0);
         }
       },
       handleMessage: (message) => {
         if (isCurrent()) {
+          if (performance.now() >= this.#checkTime + SESSION_CHECK_START_MS) {
+            this.#checkTime = Infinity;
+          }
           client.handleMessage(id, message);
           this.scheduleTurn(BURST_DELAY_MS);
         }

@@ -163,11 +163,12 @@ export class Playback {
     const hasAudio = now <= this.#audioClock.arrival + MAX_VIDEO_LAG_MS;
     this.#isSynchronized = hasAudio && leadMs <= MAX_VIDEO_LEAD_MS && leadMs >= -MAX_VIDEO_LAG_MS;
     // A full queue cannot hold the timeline's delay, so playback skips ahead.
-    if (this.video.isQueueFull) {
+    const isExcessive = this.video.isExcessive(picture);
+    if (isExcessive) {
       this.#videoClock.skipBacklog();
     }
     if (this.#isSynchronized) {
-      if (this.video.isQueueFull) {
+      if (isExcessive) {
         this.#skipAudioBacklog();
       }
       this.#audioClock.timeline.recordFrame(now, time);

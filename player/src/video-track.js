@@ -8,7 +8,7 @@ const MAX_DECODED_COUNT = 5;
 const MAX_QUEUED_COUNT = 600;
 /** A decoder that is this far behind the position skips to a keyframe. */
 const MAX_LAG_MS = 1000;
-/** If no queued keyframe is an entry point, only one that is this far behind skips, to the next that the viewer prepares. */
+/** If no queued keyframe is an entry point, only one that is this far behind a due keyframe skips, to the next that the viewer prepares. */
 const MAX_RECOVERY_POINT_LAG_MS = 5000;
 /** A black H.264 IDR picture of 16 × 16 pixels, with its parameter sets. */
 const PRIMING_PICTURE = Uint8Array.from(
@@ -64,6 +64,8 @@ export class VideoTrack {
   /** Makes the viewer prepare the next keyframe as an entry point, which an open GOP and intra refresh need. */
   requireKeyframe = () => {};
   #needsEntryPoint = false;
+  /** Whether the track has given up its queue, and no entry point has arrived since. */
+  #isSkipping = false;
   /** @type {VideoEvent[]} */
   #queue = [];
   /** @type {VideoFrame[]} */
@@ -96,8 +98,12 @@ export class VideoTrack {
     return this.#streamCodec.startsWith("avc1") ? "H.264 whose keyframes the decoder rejects" : this.#streamCodec;
   }
 
-  get isQueueFull() {
-    return this.#queue.length >= MAX_QUEUED_COUNT;
+  /**
+   * Returns whether `picture` belongs to a backlog that the track cannot keep, so that playback must skip to it.
+   * @param {VideoEvent} picture
+   */
+  isExcessive(picture) {
+    return this.#queue.length >= MAX_QUEUED_COUNT || (this.#isSkipping && !isEntryPoint(picture));
   }
 
   /**
@@ -122,15 +128,17 @@ export class VideoTrack {
   /** @param {VideoEvent} picture */
   addPicture(picture) {
     this.#statistics.receivedPictureCount += 1;
-    if (this.isQueueFull) {
+    if (this.#queue.length >= MAX_QUEUED_COUNT) {
       const entryIndex = this.#queue.findLastIndex(isEntryPoint);
       const lastGop = entryIndex > 0 ? this.#queue.slice(entryIndex) : [];
       this.discardMedia();
       this.#queue = lastGop;
       if (lastGop.length === 0 && !isEntryPoint(picture)) {
+        this.#isSkipping = true;
         this.#awaitEntryPoint();
       }
     }
+    this.#isSkipping &&= !isEntryPoint(picture);
     this.#queue.push(picture);
   }
 
@@ -176,7 +184,9 @@ export class VideoTrack {
       const entryPoint = dueKeyframes.findLast(isEntryPoint);
       if (entryPoint) {
         this.#queue.splice(0, this.#queue.indexOf(entryPoint));
-      } else if (lagMs > MAX_RECOVERY_POINT_LAG_MS && dueKeyframes.length > 0) {
+      } else if (this.#getQueueOffsetMs(dueKeyframes.at(-1)) > MAX_RECOVERY_POINT_LAG_MS) {
+        // After a stall of the page, the position is ahead only until the late pictures have arrived.
+        this.#isSkipping = !this.#queue.some(isEntryPoint);
         this.#awaitEntryPoint();
       }
     }
@@ -193,6 +203,11 @@ export class VideoTrack {
         this.requireKeyframe();
       }
     }
+  }
+
+  /** @param {VideoEvent | undefined} picture */
+  #getQueueOffsetMs(picture) {
+    return (Number(picture?.timestamp) - Number(this.#queue[0]?.timestamp)) / 1000;
   }
 
   /** Skips the pictures before the next entry point, including those that the viewer has passed on already. */

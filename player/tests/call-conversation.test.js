@@ -269,13 +269,23 @@ test("a desk outlasts invalid timestamps, and keeps the received files if its wo
   desk.errors = desk.errors.filter((text) => !text.includes("injected failure"));
 });
 
-test("a source whose device wakes has hung up, and closed its devices", async (context) => {
-  const { desk, source } = await openParties(context);
+test("a source whose device wakes has hung up, and closed its devices, unlike one whose clock is set", async (context) => {
+  const { cluster, desk, source } = await openParties(context);
   await source.pressButton("Turn on camera");
   await source.connectCall(desk, "Ada");
-  await source.simulateSuspension();
+  await source.stepWallClock();
+  await setTimeout(4000);
+  await source.sendMessage("still here");
+  await source.waitForText("#messages", "Delivered");
+
+  const relay = cluster.relays[0]?.process?.child;
+  relay?.kill("SIGSTOP");
+  await source.stepWallClock();
   await source.waitForState("suspended", "The call has ended");
+  relay?.kill("SIGCONT");
   assert.equal(await source.page.isVisible("#preview"), false);
-  await desk.waitForState("waiting", "Ready for calls");
+  // The page has sent nothing since, not even a hang-up.
+  await desk.waitForText("#call-list", "Cut off");
   await source.connectCall(desk, "Ada", "Call again");
+  assert.doesNotMatch(await desk.page.innerText("#call-list"), /Missed/);
 });

@@ -229,8 +229,8 @@ export class CallPage extends PlayerPage {
     );
   }
 
-  /** Advances the worker's wall clock by a minute, as a suspension of the device does. */
-  async simulateSuspension() {
+  /** Advances the worker's wall clock by a minute. With unanswered sessions, that is a suspension of the device. */
+  async stepWallClock() {
     await this.page.workers()[0]?.evaluate(() => {
       const { now } = Date;
       Date.now = () => now() + 60_000;

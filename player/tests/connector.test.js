@@ -35,9 +35,11 @@ async function simulateOutage(context, options) {
     }
   }
   class FakeWebSocket extends EventTarget {
-    constructor() {
+    /** @param {string} url */
+    constructor(url) {
       super();
-      queueMicrotask(() => this.dispatchEvent(new Event(acceptsWebSocket?.(now) ? "open" : "close")));
+      const isOpen = acceptsWebSocket?.(url.includes("working") ? Infinity : now);
+      queueMicrotask(() => this.dispatchEvent(new Event(isOpen ? "open" : "close")));
     }
     close() {}
   }
@@ -137,6 +139,13 @@ test("a paused publisher returns to the roster within about half of the outage",
     const { resumeMs } = await simulateOutage(context, { outageMs, hasTunnel: true, hostCount: 2, isRequired: true });
     assert.ok(resumeMs < outageMs / 2 + 3000, `${resumeMs} ms after ${outageMs} ms`);
   }
+});
+
+test("a paused publisher whose probes work spends few handshakes on the roster", async (context) => {
+  const acceptsWebSocket = (/** @type {number} */ timeMs) => timeMs >= 90_000;
+  const options = { outageMs: 90_000, hasTunnel: true, hostCount: 2, isRequired: true, hasExtraSessions: true };
+  const { throttleMs, resumeMs } = await simulateOutage(context, { ...options, acceptsWebSocket });
+  assert.ok(throttleMs < 200 && resumeMs < 3000, `a delay of ${throttleMs} ms, and ${resumeMs} ms to resume`);
 });
 
 test("expected failure: a paused publisher returns within 3 s to a roster without TCP", async (context) => {

@@ -188,3 +188,36 @@ test("a backlog of recovery points is skipped to the keyframe that the viewer ha
     assert.ok(Number(simulation.pictures.at(-1)?.presentationMs) > (60 + burstCount) * 16);
   }
 });
+
+test("a stream of recovery points continues within a GOP of a stall of the page", () => {
+  const [intervalMs, gopLength, stallIndex] = [20, 50, 3001];
+  // A stall that ends 2 s before has left its backlog in the queue.
+  for (const [stallMs = 0, earlierMs = 0] of [[7000], [11_000], [20_000], [9000, 9000]]) {
+    const [simulation, endIndex] = [new Simulation(), stallIndex + stallMs / intervalMs];
+    const earlierEndIndex = stallIndex - 100;
+    let isRequired = true;
+    simulation.playback.video.requireKeyframe = () => void (isRequired = true);
+    for (let index = 0; index < endIndex + 1500; index++) {
+      // The worker has passed these on before the page runs again.
+      const isEarlier = index >= earlierEndIndex - earlierMs / intervalMs && index < earlierEndIndex;
+      const isBacklog = isEarlier || (index >= stallIndex && index < endIndex);
+      if (isBacklog) {
+        simulation.now = (isEarlier ? earlierEndIndex : endIndex) * intervalMs;
+        simulation.playback.advance();
+      } else {
+        simulation.advanceUntil(index * intervalMs);
+      }
+      /** @type {[boolean, boolean]} */
+      const [isKeyframe, isAwaited] = [index % gopLength === 0, isRequired && !isBacklog];
+      if (isKeyframe || !isAwaited) {
+        isRequired &&= !isAwaited;
+        const keyframe = isKeyframe && { codec: "avc1.64001f", isResumption: isAwaited };
+        simulation.playback.addFrame({ ...createPicture(index * intervalMs, index * intervalMs, false), ...keyframe });
+      }
+    }
+    const drawTimes = simulation.pictures.map(({ drawMs }) => drawMs).filter((time) => time >= endIndex * intervalMs);
+    const gapsMs = drawTimes.map((time, index) => time - (drawTimes[index - 1] ?? endIndex * intervalMs));
+    const maxGapMs = Math.max(...gapsMs);
+    assert.ok(gapsMs.length > 0 && maxGapMs < 1500, `no picture for ${maxGapMs} ms after a stall of ${stallMs} ms`);
+  }
+});

@@ -212,7 +212,15 @@ test("a studio is off air after its device has slept, and after an hour at its p
   await studio.page.fill("#title", "News");
   await studio.goLive();
   await player.waitForProgress();
-  await studio.simulateSuspension();
+  await studio.stepWallClock();
+  await sleep(4000);
+  await studio.waitForState("live", "On air");
+  await player.waitForProgress();
+  // On some systems the monotonic clock counts the sleep too.
+  await studio.page.workers()[0]?.evaluate(() => {
+    const now = performance.now.bind(performance);
+    performance.now = () => now() + 60_000;
+  });
   await studio.waitForState("suspended", "Off air, since this device was asleep");
   await player.waitForState("broadcast-ended", "The broadcast has ended");
   await studio.goLive();

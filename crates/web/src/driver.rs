@@ -38,6 +38,10 @@ impl Driver {
         self.router.enable_standby_tunnels();
     }
 
+    pub fn probe_tunnels(&mut self) {
+        self.router.probe_open_tunnels();
+    }
+
     pub fn get_now(&mut self) -> Now {
         read_clock(&mut self.clock)
     }
@@ -92,6 +96,12 @@ macro_rules! export_tunnel_methods {
             #[wasm_bindgen(js_name = handleClosed)]
             pub fn handle_closed(&mut self, tunnel: u32) {
                 self.driver.handle_closed(tunnel);
+            }
+
+            /// Asks the gateway of each open tunnel for an answer, without running the client.
+            #[wasm_bindgen(js_name = probeTunnels)]
+            pub fn probe_tunnels(&mut self) {
+                self.driver.probe_tunnels();
             }
 
             /// Processes a WebTransport datagram or a WebSocket message of `tunnel`.

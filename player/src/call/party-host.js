@@ -97,7 +97,10 @@ export class PartyHost {
   stopAfterSuspension() {
     this.#driver.onSuspension = () => {
       this.#stopMedia();
-      this.#party?.stop();
+      this.#files?.close();
+      // Even a hang-up would dial again, from whatever network the device is in by now.
+      this.#party = this.#files = undefined;
+      this.#driver.setClient(undefined);
       postEvents([{ type: "suspension" }]);
     };
   }

@@ -142,6 +142,7 @@ function handleEvent(event) {
     eventDialIndex = event.dialIndex;
     panel.chat.failPendingItems();
   } else if (event.type === "suspension") {
+    panel.chat.failPendingItems();
     return isActive && stopCall("suspended");
   } else if ("id" in event) {
     // The last messages of a call may follow its end.

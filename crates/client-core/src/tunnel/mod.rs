@@ -304,6 +304,21 @@ impl TunnelRouter {
         }
     }
 
+    /// Sends a probe on each open tunnel, whose answer shows that the gateway still has that session. It runs no timer.
+    pub fn probe_open_tunnels(&mut self) {
+        let Some(organization) = self.organization else { return };
+        let slots = self
+            .routes
+            .values()
+            .flat_map(|route| [(Carrier::WebTransport, &route.web_transport), (Carrier::WebSocket, &route.web_socket)]);
+        let tunnels =
+            slots.filter(|(_, slot)| slot.is_open()).filter_map(|(carrier, slot)| Some((carrier, slot.id()?)));
+        for (carrier, tunnel) in Vec::from_iter(tunnels) {
+            let probe = create_probe(&organization, &mut self.entropy);
+            self.send_datagrams(tunnel, carrier, [&probe[..]]);
+        }
+    }
+
     /// Returns the next action.
     pub fn poll_action(&mut self) -> Option<TunnelAction> {
         self.actions.pop_front()
