@@ -210,8 +210,9 @@ async fn remainder_of_a_file_does_not_reach_the_next_caller() {
     let (error, payloads) = run_party(SenderRole::Listener, InputMode::File, async |client, mut writer| {
         client.connect_call().await;
         client.write_input(&mut writer, DATA_FRAME, Link::Open).await;
-        client.update_sender.send(Some(Update::State(create_connected_state()))).unwrap();
-        writer.write_all(DATA_FRAME).unwrap();
+        client.connect_call().await;
+        // A session that has ended has closed the pipe.
+        writer.write_all(DATA_FRAME).ok();
         Some(writer)
     })
     .await;
