@@ -15,6 +15,8 @@ The tests are in `testbed/src/record/tests.rs`, `testbed/tests/verdict.rs` and `
 
 ## What is still not judged
 
+The first item and the last section are [fixed since](bug-verdict-behind-rate-limits.md).
+
 - **Steady video behind a rate limit.** A first version judged every period without a picture wherever the rate sufficed by arithmetic.
   It called 7 to 15 s without video on full networks, and the 3 to 8 s after a dip, violations. P5 bounds joins and resumptions, so these
   periods are left out as `rate_limited`, up to 10 s after the limit. Video that stops at a relay fault, or within 3 s of one, is judged there too.
