@@ -489,6 +489,13 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-verdict-behind-rate-limits](bug-verdict-behind-rate-limits.md) | The verdict did not judge video behind a rate limit |
 | [bug-waiting-relay-displaces-running](bug-waiting-relay-displaces-running.md) | A waiting enrolled relay displaced a running one |
 | [bug-worker-failure-hides-files](bug-worker-failure-hides-files.md) | One caller's timestamp stopped a desk, and hid other sources' files |
+| [bug-busy-relay-drops-keyframes](bug-busy-relay-drops-keyframes.md) | A busy relay dropped a resuming viewer's keyframes |
+| [bug-call-video-resumes-late](bug-call-video-resumes-late.md) | A call's video resumed late after all relays had restarted |
+| [bug-contended-host-collapses](bug-contended-host-collapses.md) | A relay's audience collapsed when its host withheld CPU time |
+| [bug-filter-skips-malformed-row](bug-filter-skips-malformed-row.md) | `remove --where` overlooked an active row with a malformed address |
+| [bug-lost-switch-keyframe](bug-lost-switch-keyframe.md) | A feed did not learn that its keyframe had expired |
+| [bug-reissue-renews-previous-key](bug-reissue-renews-previous-key.md) | A renewal returned to a subscriber's previous key |
+| [bug-studio-stays-paused](bug-studio-stays-paused.md) | A studio stayed paused after the roster had returned |
 
 ## Ground work for 0.4.0
 

@@ -210,6 +210,10 @@ At p50, joins take 2.0 times their limit, failovers 1.5 to 2.0, the restart 1.9 
 - **The hosts.** Every run had a machine whose generator lagged by 2 s or more.
 - **The last run's late joins** after the distributor's death [were traced later](bug-late-joins-after-distributor-death.md).
 
+### The question after the overload fixes
+
+Does a zone whose host withholds CPU time still collapse, and do joins still wait after a distributor's death? Both showed only on many shared hosts. One run of `browser-night` with seed 9411, in the same layout, answers that.
+
 ### The random schedules
 
 Shorter timers must not make more of them miss P5. These seeds were not used in development. The new build is `66a8716d`.

@@ -235,14 +235,25 @@ fn video_call_loses_no_frame_if_its_new_relay_drains_too() {
     assert!(missing_counts.iter().all(|count| *count == 0), "missing frames by seed: {missing_counts:?}");
 }
 
+fn count_transit_call_losses(seed: u64) -> u64 {
+    count_video_call_losses(create_transit_call(seed, 80.0), seed, |network, number| {
+        network.relays.iter().position(|relay| relay.address == network.ranking[number % 3]).unwrap()
+    })
+}
+
 #[test]
 fn transit_video_call_loses_no_frame_in_a_rolling_restart_of_the_relays_of_the_reporter() {
-    let missing_counts = Vec::from_iter((0..12).map(|seed| {
-        count_video_call_losses(create_transit_call(seed, 80.0), seed, |network, number| {
-            network.relays.iter().position(|relay| relay.address == network.ranking[number % 3]).unwrap()
-        })
-    }));
+    let missing_counts = Vec::from_iter((0..12).map(count_transit_call_losses));
     assert!(missing_counts.iter().all(|count| *count == 0), "missing frames by seed: {missing_counts:?}");
+}
+
+/// About one seed of 300 loses frames. The first four did when they were chosen, and the search outlasts a change of timing.
+#[test]
+#[should_panic(expected = "loses frames")]
+fn no_transit_video_call_loses_a_frame_in_a_rolling_restart() {
+    for seed in [1046, 1795, 1916, 2161].into_iter().chain(3000..6000) {
+        assert_eq!(count_transit_call_losses(seed), 0, "seed {seed} loses frames");
+    }
 }
 
 /// The reporter's standby drains, and its successor is the source's relay. That replaces the transit with a direct bridge.
