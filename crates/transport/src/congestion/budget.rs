@@ -333,7 +333,7 @@ impl EgressBudget {
         let short_step = allocate_steps(&mut requests[viewer_start..], video_rate);
         // Otherwise all viewers would get the first keyframe after a stall of the stream.
         let lacks_offer = self.is_withholding && sought_rate == 0.0 && self.video_limit.is_some();
-        self.is_withholding = short_step == Some(0) || lacks_offer;
+        let was_withholding = std::mem::replace(&mut self.is_withholding, short_step == Some(0) || lacks_offer);
         let is_short = short_step.is_some() || lacks_offer;
         demand.granted_rate = sum_video_rates(&requests[viewer_start..]);
         self.viewer_rates = ViewerRates {
@@ -343,7 +343,8 @@ impl EgressBudget {
             withholds_lowest_video: short_step == Some(0),
         };
         (self.spare_rate, self.lowest_spare_rate) = (video_rate - demand.granted_rate, lowest_rate - step_rates[0]);
-        self.has_capped_links = self.is_congested || is_short || remote_start < links.len();
+        // The endpoint has capped its idle links by the previous state.
+        self.has_capped_links = self.is_congested || is_short || was_withholding || remote_start < links.len();
         for ((class, link), request) in links.iter_mut().zip(&requests) {
             let is_remote = *class == LinkClass::RemoteViewer;
             let is_capped = self.is_congested || is_remote || (is_short && *class == LinkClass::Viewer);
