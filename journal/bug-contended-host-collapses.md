@@ -35,6 +35,18 @@ With 700 viewers, of whom about 400 fit, a mean of 131 played before, and 356 no
 **Cost.** Four to ten seconds after the contention, 88% of the video has returned, against all. After shortages of 0.5 to 0.8 s at a thread that is 80% busy, 58% of the video is in time, against 62%, but 239 viewers play instead of 227.
 An initiation for a comparison shows that to an observer.
 
+## Real processes
+
+Release builds, alternating, one run each: `zoned-night-dense` cut down to 2,000 viewers and 150 calls at two relays, which share one CPU with busy loops from about second 22. The full size was not run.
+
+| Busy loops | Viewers playing, before; after | Audio | False failovers | Slowest join |
+| --- | --- | --- | --- | --- |
+| 2 | 477 to 1,998; 98% from 2 s on, but one sample of 1,168 | 95.2%; 100.0% | 1,264; 21 | 13.4 s; 2.7 s |
+| 3 | 218 to 1,908; all | 89.9%; 100.0% | 534; 17 | 27.5 s; 0.8 s |
+| 4 | 226 to 1,976; half for 4 s, then all | 96.3%; 99.96% | 608; 60 | 18.7 s; 6.1 s |
+
+A tester then found that the limit held a nearly idle relay's video back for 2 to 4 s after a shortage of 2 s, since it grew only with its age. It now never holds a thread below a quarter of its time. All figures above predate that.
+
 ## What failed
 
 | Attempt | Result |
@@ -52,5 +64,5 @@ If even the audio stops fitting, the stream waits in the same socket as the view
 
 ## Tests
 
-`relays_that_lose_half_of_their_cpu_time_keep_their_audience_playing`, and `responder_that_refuses_optional_handshakes_queues_the_others`. Expected to fail: `relays_whose_audio_stops_fitting_keep_nine_tenths_of_the_viewers_that_fit`
+`relays_that_lose_half_of_their_cpu_time_keep_their_audience_playing`, `mostly_idle_thread_sends_all_video_within_1_s_after_a_shortage_of_2_s`, and `responder_that_refuses_optional_handshakes_queues_the_others`. Expected to fail: `relays_whose_audio_stops_fitting_keep_nine_tenths_of_the_viewers_that_fit`
 and `browsers_join_within_3_s_while_their_relays_lose_half_of_their_cpu_time`.

@@ -7,6 +7,8 @@
 const DRAIN_SHARE: f64 = 0.75;
 /// From this utilization on, the work of an update is all that the thread can do.
 const SATURATED_UTILIZATION: f64 = 0.97;
+/// The limit never holds a thread below this utilization, so that one which has its CPU again does not stay idle.
+const MIN_LIMITED_UTILIZATION: f64 = 0.25;
 /// The limit grows with the cube of its age, and has doubled after a number of updates in this range. That number grows
 /// while the thread is overrun or is so again, so a brief shortage is soon forgotten, and a lasting one rarely tested.
 const MIN_DOUBLING_COUNT: u32 = 8;
@@ -38,8 +40,9 @@ impl SpeedLimit {
     /// Follows the `work` per second of an update with this `utilization`. The thread can do at least that much, and no more
     /// if it was saturated.
     pub fn record_work(&mut self, work: f64, utilization: f64) {
-        if work > self.get_speed() {
-            self.speed = work / self.get_growth();
+        let min_speed = work * (MIN_LIMITED_UTILIZATION / utilization.max(0.01)).max(1.0);
+        if min_speed > self.get_speed() {
+            self.speed = min_speed / self.get_growth();
         } else if utilization > SATURATED_UTILIZATION {
             (self.speed, self.age) = (self.get_speed().midpoint(work), 0);
         }
