@@ -34,10 +34,10 @@ fn video_returns_after_the_round_trip_of_its_relay_was_3_s() {
 }
 
 #[test]
-fn video_returns_within_1800_ms_after_its_relay_was_narrow() {
+fn video_returns_within_2_s_after_its_relay_was_narrow() {
     let keys = "link.bad = { rtt_ms = 60, bandwidth_kbps = 200 }
         event = [{ at_s = 5, action = 'set_link', target = 'relay:all', link = 'bad', duration_s = 6 }]
-        expect = { 'misses.max_wait_ms' = { max = 1800 } }";
+        expect = { 'misses.max_wait_ms' = { max = 2000 } }";
     assert_sweep_passes(&create_scenario_text("video_kbps = 1200", 4, keys), &FaultConfig::default());
 }
 

@@ -232,18 +232,6 @@ fn keyframe_that_restarts_the_video_outlasts_a_step_down() {
     assert_eq!(count_keyframes(&accepted), 1, "{accepted:?}");
 }
 
-#[test]
-fn feed_requests_a_keyframe_when_its_next_still_is_overdue() {
-    let profile = LinkProfile { bandwidth_kbps: 1100.0, ..create_profile(0.0, 40.0) };
-    let mut broadcast = Broadcast::join(profile, 1, &LADDER[2..], 2000, 500);
-    broadcast.play(12_000);
-    broadcast.keyframe_bundle_counts = [u64::MAX; 2];
-    for (duration_ms, is_expected) in [(1400, false), (900, true)] {
-        broadcast.play(duration_ms);
-        assert_eq!(broadcast.fanout.keyframe_requests.poll_request(broadcast.pair.now.instant), is_expected);
-    }
-}
-
 /// The previous relay may have lacked the video, or the time for it. The next keyframe is due before a probe could end.
 #[test]
 fn viewer_that_resumes_without_video_needs_a_probe_only_if_its_previous_link_was_narrow() {

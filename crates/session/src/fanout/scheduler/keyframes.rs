@@ -73,11 +73,6 @@ impl FeedScheduler {
         keyframe_length > 0 && duration_s + status.queue_delay.as_secs_f64() <= max_delay_s
     }
 
-    /// Returns whether the encoder's next keyframe after the last still has passed without another.
-    pub(super) fn is_still_overdue(&self, now: Instant) -> bool {
-        now + MIN_STILL_INTERVAL > self.next_still_time + MAX_KEYFRAME_AGE
-    }
-
     /// Returns the index and the layer of an unsent keyframe that the feed sends as a still.
     pub(super) fn find_still(&self, now: Instant, cache: &Cache) -> Option<(u64, u8)> {
         if self.layer > 0 || !self.has_room_for_still {

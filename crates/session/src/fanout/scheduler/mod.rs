@@ -118,7 +118,7 @@ pub struct FeedScheduler {
     next_still_time: Instant,
     /// Whether the feed omits its video, and a still would not make the audio late.
     has_room_for_still: bool,
-    /// Whether the peer has got no picture since the feed started or last stepped down, or its next still is overdue.
+    /// Whether the peer has got no picture since the feed started or last stepped down.
     is_picture_missing: bool,
 }
 
@@ -256,7 +256,6 @@ impl FeedScheduler {
         if self.start_first_picture(now, &status, cache) {
             return Turn::new(false, now);
         }
-        self.is_picture_missing |= self.layer == 0 && self.is_still_overdue(now);
         self.has_room_for_still = self.layer == 0 && self.is_still_affordable(now, &status, cache);
         let end_index = self.get_turn_end(now, &status, cache);
         while queued_length < max_queued_length
