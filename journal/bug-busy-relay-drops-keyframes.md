@@ -18,7 +18,7 @@ A last relay at 90% of its thread, with a keyframe 0.2 s after the failure, on t
 
 The remaining misses are periods of 3.1 to 5.1 s in which the thread has no time for a viewer's video. That is [arithmetic](resuming-feeds.md), and stays a known issue.
 
-A feed whose link gets only stills also requests a keyframe once its last still is 2.2 s old. With 200 kbit/s of video on 350, on 20 seeds,
-the longest period without a picture fell from 16.8 to 12.7 s, and after the [other changes](bug-video-returns-late.md) from 8.9 to 7.3 s. Their number hardly changed.
+**Undone.** A feed that gets only stills also requested a keyframe once its last one was 2.2 s old. With 200 kbit/s of video on 350, the longest period without a picture
+fell from 16.8 to 12.7 s, but their number hardly changed, and the audio's p99 behind the policers of `audio-fallback` rose from 386 to 612 ms.
 
-**Tests.** `viewer_whose_backlog_a_busy_worker_cuts_gets_its_keyframe`, `keyframe_that_restarts_the_video_outlasts_a_step_down` and `feed_requests_a_keyframe_when_its_next_still_is_overdue`.
+**Tests.** `viewer_whose_backlog_a_busy_worker_cuts_gets_its_keyframe` and `keyframe_that_restarts_the_video_outlasts_a_step_down`.

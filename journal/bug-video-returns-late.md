@@ -22,7 +22,7 @@ Each was measured alone, on 20 seeds of a scenario with only that fault, unless 
 | Cause | Fix | Before | After | Test |
 | --- | --- | --- | --- | --- |
 | A round trip of 3 s at the relay looked like a shared queue, and the budget then grew for 10 s | A decrease behind which little more than the audio arrived is undone once, when the delay has ended | 0 runs keep P5, with waits of 10 s | 20, and 2.0 s | `video_returns_after_the_round_trip_of_its_relay_was_3_s` |
-| A link with only audio never fills its pacer, so it kept the rate of a bottleneck that had ended | It discards its limits after two trains at eight times that rate | After a narrow relay, 2.7 s. After a call's dip, 52 waits over 3 s | 1.5 s, and 16 waits | `video_returns_within_2_s_after_its_relay_was_narrow` |
+| A link with only audio never fills its pacer, so it kept the rate of a bottleneck that had ended | Unless it is a viewer's, it discards its limits after two trains at eight times that rate | After a narrow relay, 2.7 s. After a call's dip, 52 waits over 3 s | 2.3 s, and 16 waits | `video_returns_within_2_s_after_its_relay_was_narrow` |
 | A batch of audio overflowed a queue of 875 bytes, which lowered the rate to a third of the link's | Below the trains' rate, an overflow shortens the burst | 348 waits over 3 s, of up to 18.6 s; 49% frozen | 35, of up to 4.7 s; 25% | `queue_that_is_shorter_than_a_datagram_does_not_lower_the_rate` |
 | One run of losses in a joiner's keyframe counted as an overflow, because the link assumed 6% loss | For its first 60 packets, a viewer's link allows for 25% | 10,000 joins at 20% loss in runs: 18 step-downs, and 2 runs miss P5 | 9, and none | `run_of_losses_is_an_overflow_only_on_a_link_that_has_measured_less` |
 | A report that repeated an old delay mixed in the drift of the peer's clock, which then looked like a queue for 14 s | Such a report updates no delay | Seed 9300978 lacked video for 17 s | It keeps P5, with all changes together | `report_of_an_old_arrival_causes_no_queue_delay` |
@@ -40,6 +40,7 @@ Each cause is rare, and any change of timing moves as many schedules across the 
 | Undo a budget when the links' delay falls faster than a queue drains | It never applied: a sample of 0.24 s makes a step of 1.5 s look like a drain at 0.86 s a second, which a deep cut causes too |
 | Count a sample that lost most packets as certain only if all links together have heavy loss | No scenario gained. Behind a shared queue of 25 ms, 8 of 20 seeds lacked audio for over 3 s instead of 5 |
 | Discard an ended bottleneck while video flows | A call behind a token bucket exceeded its rate again |
+| Discard it on a viewer's link too | 1.5 s after a narrow relay, but the audio's p99 on the 160 kbit/s links of `audio-fallback` exceeded 1 s on one traced seed |
 | Let the rate regrow at once after a link's first overflow | 13 step-downs in the joins above, against 9 |
 | Allow for runs of losses on a publisher's new link too | It lost audio behind a policer on 16 of 100 seeds instead of 12 |
 | Undo a budget after 0.5 s instead of 0.75 | The same waits |

@@ -406,7 +406,7 @@ impl Controller {
             }
         }
         // A token bucket passes trains at any rate too, and video that flows would empty it at once. A viewer's
-        // probes are not cautious, so there the limits would only be lost to jitter.
+        // probes grow fast anyway, and jitter on its narrow link can make two trains seem fast.
         let may_end = !config.is_batched && self.layers.is_base_layer_only() && !self.shaper.has_bucket();
         if may_end && change == bucket::Change::None && self.bucket.discard_ended_bottleneck(&sample) {
             tracing::debug!("the link's bottleneck has ended");
