@@ -18,6 +18,11 @@ A second model then followed the new manual, and found these in the upgrade and 
 | --- | --- |
 | Repeating the set-up's `install` listed a dropped relay again, and gateways were never restarted | `install PACKAGE` takes the nodes from `hosts.txt`, and the step restarts every service |
 | The first version of that upgrade gave `--acme` to every relay, so one with a separate gateway failed at port 443 | Only a relay that is new, or has never run, gets `browsers.conf` |
+| An empty `roster.redb` gave exit code 1, so the unit restarted forever, and no remedy | It gives 2, and says to move the file away (`damaged_database_is_an_invalid_file_with_a_remedy`) |
+| In a recovery, `sync` listed two removals and asked about one | The question counts the repeated ones too (`confirmation_counts_the_repeated_removals_too`) |
+| An active member's link from before a data loss said that an administrator had removed them | A viewer cannot tell the two apart, so the command and the player name both |
+| After an accepted data loss, `status` succeeded for an administrator whose own list had no lost removal | It reports the channel if the list has a ticket from before the loss (`administrator_without_a_lost_removal_sees_that_the_channel_has_not_recovered`) |
+| An upgrade reported success for a node that runs the release archive's binary | It skips and names that node, and fails |
 | `install` overwrote edited kernel settings and an edited `--acme` | It keeps the former, and the latter if `hosts.txt` has that name |
 | `site` reported a page that it did not serve: the name had another page, an old copy hid the new scripts, or a drop-in kept the follower from the directory | It refuses each, and a relay's host too |
 

@@ -24,7 +24,10 @@ export const STATE_TEXTS = {
   "relays-full": ["The servers are full", "Still trying."],
   "relays-refuse": ["The servers refuse this link", "Check this device's date and time. Still trying."],
   incompatible: ["This player is out of date", `Reload the page. If that does not help: ${TELL_OPERATOR}`],
-  removed: ["You were removed", "An administrator removed you from this channel."],
+  removed: [
+    "This link no longer works",
+    "You were removed from this channel, or this link was replaced. If you are still a member, get a new link.",
+  ],
   expired: ["This link has expired", ASK_FOR_LINK],
   "clock-ahead": [
     "This device’s clock is ahead",

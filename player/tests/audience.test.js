@@ -109,7 +109,7 @@ test("a subscriber waits, asks and reads captions on a branded page, and in a me
   await page.getByRole("button", { name: "Untertitel" }).click();
   await caption.waitFor({ state: "hidden" });
   await cluster.runCommand("subscriber remove ada@example.org --channel news --timeout 60s");
-  await player.waitForState("removed", "Ihr Zugang wurde entfernt");
+  await player.waitForState("removed", "Dieser Link gilt nicht mehr");
   assert.equal(await page.getByRole("link", { name: "Abo verlängern" }).getAttribute("href"), settings.renewUrl);
   assert.ok(!(await page.innerText("body")).includes(title));
   assert.deepEqual([player.errors, await page.textContent("#settings-errors")], [[], ""]);
@@ -174,6 +174,6 @@ test("a question leaves the picture its size on a phone, and its form goes with 
   await askQuestion(removed, "And when?", "Sending");
   await cluster.runCommand("subscriber remove bob@example.org --channel news --timeout 60s");
   await cluster.startPublisher();
-  await removed.waitForState("removed", "You were removed");
+  await removed.waitForState("removed", "This link no longer works");
   assert.equal(await removed.page.isVisible("#question-form"), false);
 });

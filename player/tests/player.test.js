@@ -90,7 +90,7 @@ test("a link plays through the loss of a relay and a gateway, until a removal", 
   assert.equal((await player.waitForProgress()).decoderErrorCount, 0);
 
   await cluster.runCommand("subscriber remove ada@example.org --channel news --timeout 60s");
-  await player.waitForState("removed", "You were removed");
+  await player.waitForState("removed", "This link no longer works");
   assert.equal((await player.getPicture()).colors, "--");
   await player.waitForTone(0);
 

@@ -328,7 +328,7 @@ testPage("a viewer who is removed in full screen leaves it", async (cluster, pla
   await player.page.click("#full-screen");
   await player.page.getByText("Exit full screen").waitFor();
   await cluster.runCommand("subscriber remove ada@example.org --channel news --timeout 60s");
-  await player.waitForState("removed", "You were removed");
+  await player.waitForState("removed", "This link no longer works");
   await waitUntil(() => player.page.evaluate(() => !document.fullscreenElement), Boolean);
 });
 

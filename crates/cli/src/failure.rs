@@ -3,6 +3,7 @@
 use blindrelay_client::admin::AdminError;
 use blindrelay_client::store::FileError;
 use blindrelay_proto::TrustError;
+use blindrelay_roster::server::ServerError;
 
 /// The exit codes, as `--help` lists them.
 pub const EXIT_CODE_HELP: &str = "\
@@ -66,6 +67,8 @@ pub fn classify_error(error: &anyhow::Error) -> FailureKind {
                 AdminError::RemovedInFuture { .. } | AdminError::ClockMismatch => FailureKind::Unavailable,
                 _ => FailureKind::Other,
             })
+        } else if let Some(ServerError::Storage { error, .. }) = cause.downcast_ref() {
+            error.is_invalid_file().then_some(FailureKind::InvalidInput)
         } else {
             cause.downcast_ref().copied().map(classify_trust_error)
         }

@@ -8,6 +8,7 @@ use blindrelay_client::admin::{
     AdminError, ClusterStatus, GatewayReport, GatewayState, PublisherStatus, RelayReport, RelayStatus, RosterReport,
     RosterState, SubscriberState, probe_gateways,
 };
+use blindrelay_client::store::SubscriberList;
 use blindrelay_net::get_now;
 use blindrelay_proto::timeouts::VIEW_LEASE;
 use blindrelay_proto::{ManifestId, Serial, StreamId};
@@ -233,31 +234,45 @@ async fn get_settled_status(session: &AdminSession, channel: Option<StreamId>) -
     session.admin.get_status(channel).await
 }
 
-/// Describes the first subscriber list in the working directory that has a removal which the roster lacks. A list that
-/// cannot be read may have one while its channel has not recovered from an accepted data loss.
+/// Describes the first subscriber list in the working directory that has a removal which the roster lacks, or whose
+/// channel has not recovered from an accepted data loss. Another directory's list may then have such a removal.
 async fn find_rollback(context: &Context, session: &AdminSession) -> Result<Option<String>> {
     let admin = &session.admin;
     for name in find_channel_names().unwrap_or_default() {
-        let cause = match SubscriberStore::for_credential(&session.credential, &name).load_optional() {
+        let (list, cause) = match SubscriberStore::for_credential(&session.credential, &name).load_optional() {
             Ok(None) => continue,
             Ok(Some(list)) => match count_lost_removals(admin, &list).await? {
-                0 => continue,
+                0 => (Some(list), String::new()),
                 count => return Ok(Some(describe_rollback(&list, count))),
             },
-            Err(_) if session.credential.name_key.is_none() => "only an administrator can read it".to_owned(),
-            Err(cause) => format!("{cause:#}"),
+            Err(_) if session.credential.name_key.is_none() => (None, "only an administrator can read it".to_owned()),
+            Err(cause) => (None, format!("{cause:#}")),
         };
-        let has_lost_data = admin.read_gap_serial().await? > UPGRADE_GAP_SERIAL;
-        if has_lost_data && !admin.list_holders(admin.get_channel(&name)).await?.is_complete {
+        let gap_serial = admin.read_gap_serial().await?;
+        let may_predate_loss = list.as_ref().is_none_or(|list| has_ticket_before(list, gap_serial));
+        if gap_serial > UPGRADE_GAP_SERIAL
+            && may_predate_loss
+            && !admin.list_holders(admin.get_channel(&name)).await?.is_complete
+        {
             return Ok(Some(format!(
                 "{name} has not recovered from the roster's data loss, so removed tickets may play; run `subscriber \
                  sync --record-local-list` in every administrator's directory"
             )));
         }
-        let path = get_list_path(&name);
-        context.output.print_warning(format_args!("{path:?} was not checked for lost removals: {cause}"));
+        if list.is_none() {
+            let path = get_list_path(&name);
+            context.output.print_warning(format_args!("{path:?} was not checked for lost removals: {cause}"));
+        }
     }
     Ok(None)
+}
+
+/// Returns whether `list` has a ticket whose serial is below `gap_serial`, or is not recorded.
+fn has_ticket_before(list: &SubscriberList, gap_serial: Serial) -> bool {
+    list.entries.values().any(|entry| {
+        entry.tickets.iter().any(|ticket| ticket.serial < gap_serial)
+            || (entry.tickets.is_empty() && entry.expiry.is_some())
+    })
 }
 
 fn iterate_listed_relays(status: &ClusterStatus) -> impl Iterator<Item = &RelayReport> {

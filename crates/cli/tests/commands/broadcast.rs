@@ -16,7 +16,11 @@ fn removed_viewer_stops_and_says_why_while_the_other_plays_on() {
 
     assert_eq!(cluster.run_json("subscriber remove Ben@Example.ORG --channel news")["confirmed"], true);
     ben.assert_exit(4);
-    assert!(ben.get_stderr().contains("removed you from this channel"), "{}", ben.get_stderr());
+    assert!(
+        ben.get_stderr().contains("removed you from this channel, or this ticket was replaced"),
+        "{}",
+        ben.get_stderr()
+    );
     ada.wait_for_frames();
 
     cluster.run_command("subscriber readmit ben@example.org --channel news --output ben-2.ticket");

@@ -228,6 +228,20 @@ fn monitor_reports_a_channel_until_it_has_recovered_from_a_data_loss() {
 }
 
 #[test]
+fn administrator_without_a_lost_removal_sees_that_the_channel_has_not_recovered() {
+    let mut cluster = Cluster::start(1, 1);
+    issue_ticket(&cluster, "add", "ben");
+    lose_database(&mut cluster, None);
+    wait_until(|| cluster.roster[0].fetch_path("/health").0 == 200, String::new);
+    cluster.assert_failure("status", 3, "news has not recovered");
+
+    record_local_list(&cluster, "ben");
+    cluster.run_command("channel create later");
+    cluster.run_command("subscriber add ada@example.org --channel later");
+    cluster.run_command("status");
+}
+
+#[test]
 #[should_panic(expected = "removed tickets may play")]
 fn monitor_does_not_report_a_channel_from_after_a_data_loss() {
     let mut cluster = Cluster::start(1, 1);

@@ -234,6 +234,20 @@ fn unpushed_change_from_one_to_three_nodes_blocks_no_removal() {
 }
 
 #[test]
+fn damaged_database_is_an_invalid_file_with_a_remedy() {
+    let mut cluster = Cluster::start(1, 1);
+    let node = &mut cluster.roster[0];
+    node.kill_process();
+    let path = node.workspace.get_path("roster.redb");
+    let bytes = std::fs::read(&path).unwrap();
+    for contents in [&[], &b"not a database"[..], &bytes[..100], &bytes[..bytes.len() / 2]] {
+        std::fs::write(&path, contents).unwrap();
+        let (exit_code, process) = node.workspace.run_to_exit("roster");
+        assert!(exit_code == 2 && process.get_stderr().contains("move it away"), "{}", process.get_stderr());
+    }
+}
+
+#[test]
 fn node_exits_when_its_directory_is_replaced() {
     let mut cluster = Cluster::start(1, 1);
     let (node, other_workspace) = (&mut cluster.roster[0], Workspace::new());

@@ -51,6 +51,19 @@ fn sync_from_any_directory_makes_the_channel_match_the_export() {
 }
 
 #[test]
+fn confirmation_counts_the_repeated_removals_too() {
+    const SYNC: &str = "subscriber sync members.csv --channel news";
+    let mut cluster = Cluster::start(1, 1);
+    write_export(&cluster, "ada ben cy dee");
+    cluster.run_command(&format!("{SYNC} -o first.csv"));
+    cluster.run_command("subscriber remove dee@example.org --channel news");
+    crate::recovery::lose_database(&mut cluster, None);
+    write_export(&cluster, "ada ben");
+    let expected_text = "would remove 1 of 3 subscribers, and repeat 1 earlier removal";
+    cluster.assert_failure(&format!("{SYNC} -o second.csv --record-local-list"), 2, expected_text);
+}
+
+#[test]
 fn large_removal_needs_a_confirmation_and_an_unknown_audience_fails() {
     const SYNC: &str = "subscriber sync members.csv --channel news";
     let mut cluster = Cluster::start(1, 1);

@@ -16,8 +16,11 @@ pub enum ViewerEnd {
     /// The application left.
     #[error("you left the broadcast")]
     Left,
-    /// An administrator removed the subscriber.
-    #[error("an administrator removed you from this channel")]
+    /// The ticket is void: the subscriber was removed, or a replacement or a data loss has voided it.
+    #[error(
+        "an administrator removed you from this channel, or this ticket was replaced; if you are still a member, \
+         ask for a new one"
+    )]
     Removed,
     /// The release 0.1.0 issued the ticket after a removal, and no administrator has confirmed it.
     #[error(

@@ -38,9 +38,12 @@ const TEMPORARY_FILE_PREFIX: &str = ".roster-incomplete-";
 /// Why the database cannot be read or written.
 #[derive(Debug, thiserror::Error)]
 pub enum StorageError {
-    /// The file is inaccessible, in use, damaged or on a full disk.
+    /// The file is inaccessible, in use or on a full disk.
     #[error("{0}")]
     Database(Box<redb::Error>),
+    /// The file is empty, truncated, corrupted or no database.
+    #[error("it is damaged ({0}); move it away, and the node recovers from the others or reports a data loss")]
+    Damaged(Box<redb::Error>),
     /// Another release wrote the file.
     #[error("format version {0} is not supported (expected 1 to {FORMAT_VERSION})")]
     UnsupportedVersion(u64),
@@ -58,6 +61,24 @@ pub enum StorageError {
 impl<E: Into<redb::Error>> From<E> for StorageError {
     fn from(error: E) -> Self {
         Self::Database(Box::new(error.into()))
+    }
+}
+
+impl StorageError {
+    /// Returns whether the file's contents are the cause, so that another attempt fails too.
+    pub fn is_invalid_file(&self) -> bool {
+        matches!(self, Self::Damaged(_) | Self::UnsupportedVersion(_) | Self::Malformed | Self::Foreign)
+    }
+
+    fn from_open_error(error: redb::DatabaseError) -> Self {
+        let error = Box::new(redb::Error::from(error));
+        match &*error {
+            redb::Error::Io(cause) if matches!(cause.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof) => {
+                Self::Damaged(error)
+            }
+            redb::Error::Corrupted(_) => Self::Damaged(error),
+            _ => Self::Database(error),
+        }
     }
 }
 
@@ -239,7 +260,11 @@ fn sync_directory_entry(path: &Path) -> Result<(), StorageError> {
 
 /// The commit here also syncs whatever a killed process left in the page cache, which the node will treat as durable.
 fn open_database(path: &Path) -> Result<(Database, Option<CommitMarker>), StorageError> {
-    let database = Database::builder().set_cache_size(CACHE_LENGTH).set_check_integrity_on_open(true).open(path)?;
+    let database = Database::builder()
+        .set_cache_size(CACHE_LENGTH)
+        .set_check_integrity_on_open(true)
+        .open(path)
+        .map_err(StorageError::from_open_error)?;
     let transaction = begin_durable_write(&database)?;
     let stored_version = transaction.open_table(METADATA)?.insert(VERSION_KEY, FORMAT_VERSION)?.map(|old| old.value());
     match stored_version {

@@ -188,7 +188,7 @@ fn foreign_file_and_unknown_format_version_are_refused() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("notes.txt");
     std::fs::write(&path, "not a database").unwrap();
-    assert!(matches!(DiskStorage::open(&path), Err(StorageError::Database(_))));
+    assert!(matches!(DiskStorage::open(&path), Err(StorageError::Damaged(_))));
     assert_eq!(std::fs::read(&path).unwrap(), b"not a database");
 
     let path = directory.path().join("roster.redb");

@@ -36,8 +36,9 @@ export default {
   incompatible: "Dieser Player ist veraltet",
   "incompatible.detail":
     "Laden Sie die Seite neu. Falls das nicht hilft: Bitte informieren Sie die Organisation, die diese Website betreibt.",
-  removed: "Ihr Zugang wurde entfernt",
-  "removed.detail": "Die Verwaltung hat Sie aus diesem Kanal entfernt.",
+  removed: "Dieser Link gilt nicht mehr",
+  "removed.detail":
+    "Sie wurden aus diesem Kanal entfernt, oder der Link wurde ersetzt. Mitglieder können einen neuen anfordern.",
   expired: "Dieser Link ist abgelaufen",
   "expired.detail": "Bitten Sie die Organisation, die ihn geschickt hat, um einen neuen Link.",
   "clock-ahead": "Die Uhr dieses Geräts geht vor",

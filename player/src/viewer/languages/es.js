@@ -35,8 +35,9 @@ export default {
   "relays-refuse.detail": "Comprueba la fecha y la hora del dispositivo. Seguimos intentándolo.",
   incompatible: "Este reproductor está desactualizado",
   "incompatible.detail": "Recarga la página. Si no funciona: Avisa a la organización que gestiona este sitio.",
-  removed: "Se ha retirado tu acceso",
-  "removed.detail": "Un administrador te ha dado de baja de este canal.",
+  removed: "Este enlace ya no es válido",
+  "removed.detail":
+    "Se te ha dado de baja de este canal, o el enlace se ha sustituido. Si sigues siendo miembro, pide uno nuevo.",
   expired: "Este enlace ha caducado",
   "expired.detail": "Pide un enlace nuevo a la organización que lo envió.",
   "clock-ahead": "El reloj del dispositivo está adelantado",

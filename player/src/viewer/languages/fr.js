@@ -36,8 +36,9 @@ export default {
   incompatible: "Ce lecteur est obsolète",
   "incompatible.detail":
     "Rechargez la page. Si cela ne suffit pas : Merci de prévenir l’organisation qui gère ce site.",
-  removed: "Votre accès a été retiré",
-  "removed.detail": "Un administrateur a retiré votre accès à cette chaîne.",
+  removed: "Ce lien n’est plus valable",
+  "removed.detail":
+    "Votre accès a été retiré, ou ce lien a été remplacé. Si vous êtes toujours membre, demandez-en un nouveau.",
   expired: "Ce lien a expiré",
   "expired.detail": "Demandez un nouveau lien à l’organisation qui l’a envoyé.",
   "clock-ahead": "L’horloge de cet appareil avance",

@@ -191,11 +191,14 @@ fn confirm_removals(changes: &SyncChanges<'_>) -> Result<()> {
     if changes.active_absent_count * CONFIRMATION_DIVISOR <= subscriber_count {
         return Ok(());
     }
-    let summary = format!(
+    let mut summary = format!(
         "this would remove {} of {}",
         changes.active_absent_count,
         format_count(subscriber_count, "subscriber")
     );
+    if let count @ 1.. = changes.get_removed_count() - changes.active_absent_count {
+        summary += &format!(", and repeat {}", format_count(count, "earlier removal"));
+    }
     if !std::io::stdin().is_terminal() {
         return Err(failure!(InvalidInput, "nothing was changed: {summary}; check the file, then pass --yes"));
     }
