@@ -62,7 +62,10 @@ A tester then found that the limit held a nearly idle relay's video back for 2 t
 
 If even the audio stops fitting, the stream waits in the same socket as the viewers' pings. It stalls for about 2 s, everybody searches, and the relay needs about 10 s to settle. A socket of its own for the links between servers would prevent that, and was not built.
 
+A brief, severe shortage now costs the wait for a keyframe. In a tester's script, a real relay gets 1 ms in each 120 ms. With the floor of a quarter, its limit lifts within 0.5 s of the end, and one shortage of 2 s passed (one run).
+Three of 1.5 s still left 16 to 117 gaps of 3.3 to 4.0 s among 120 viewers in 7 of 8 runs. The tester saw none in 4 runs before the `SpeedLimit`.
+
 ## Tests
 
-`relays_that_lose_half_of_their_cpu_time_keep_their_audience_playing`, `mostly_idle_thread_sends_all_video_within_1_s_after_a_shortage_of_2_s`, and `responder_that_refuses_optional_handshakes_queues_the_others`. Expected to fail: `relays_whose_audio_stops_fitting_keep_nine_tenths_of_the_viewers_that_fit`
-and `browsers_join_within_3_s_while_their_relays_lose_half_of_their_cpu_time`.
+`relays_that_lose_half_of_their_cpu_time_keep_their_audience_playing`, `mostly_idle_thread_sends_all_video_within_1_s_after_a_shortage_of_2_s`, and `responder_that_refuses_optional_handshakes_queues_the_others`. Expected to fail: `relays_whose_audio_stops_fitting_keep_nine_tenths_of_the_viewers_that_fit`,
+`video_returns_within_3_s_of_the_start_of_a_brief_cpu_shortage` and `browsers_join_within_3_s_while_their_relays_lose_half_of_their_cpu_time`.

@@ -19,6 +19,6 @@ A model that tested the limits found the first two faults on real relays. A mode
 
 **Cost.** While one handshake is slow, a busy thread also reads all acknowledgements of the sessions that began after it, for up to 10 s instead of 3. That [cost capacity](bug-slow-handshake-exempts-crowd.md).
 
-**Open.** The filter still drops most short CONNECTION_CLOSE packets, which it cannot tell from acknowledgements. The session then ends at its idle timeout (`busy_server_reads_a_short_close`).
+**Open.** The filter still drops most short CONNECTION_CLOSE packets, which it cannot tell from acknowledgements. The session then ends at its idle timeout (`busy_server_reads_a_short_close`). A page now pads the reason of its own close, so that only the browser's remain. That has a unit test, and was not tried in a browser.
 
 **Tests.** `crates/carrier/src/tests/web_socket.rs`, the last two of `floods.rs`, and `busy_server_reads_every_packet_of_a_slow_handshake_until_its_timeout`.

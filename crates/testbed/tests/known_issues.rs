@@ -192,3 +192,13 @@ fn takeover_from_a_live_publisher_repeats_no_capture() {
         assert!(report.violations.values().all(|count| *count == 0), "a capture is repeated:\n{report}");
     }
 }
+
+#[test]
+#[should_panic(expected = "P5 is violated")]
+fn video_returns_within_3_s_of_the_start_of_a_brief_cpu_shortage() {
+    let text = "name = 'shortage'\nseed = 1\nduration_s = 20\ncluster = { relay_count = 1, roster_count = 1 }
+        media.m = { audio_kbps = 32, video_kbps = 1500 }\nlink.c = { rtt_ms = 40, loss_percent = 2 }\nnetwork.clients = { c = 1 }
+        broadcast = [{ name = 'b', media = 'm', viewer_count = 40, ramp_s = 3 }]\nsimulator.relay_slowdown = 40
+        simulator.cpu_shares = [{ relays = [0], at_s = 8.5, duration_s = 1.8, percent = 2, slice_ms = 2 }]";
+    KnownMiss { max_wait_ms: 5500, max_count: 80 }.assert_p5_holds(1..=3, |seed| simulate_seed(text, seed));
+}

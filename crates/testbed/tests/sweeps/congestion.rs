@@ -5,8 +5,9 @@ use std::time::Duration;
 use blindrelay_testbed::report::{ExpectationReport, Report};
 use blindrelay_testbed::scenario::Scenario;
 use blindrelay_testbed::sim::{Bottleneck, BottleneckScope, FaultConfig, simulate};
+use rayon::prelude::*;
 
-use crate::known_miss::{KnownMiss, assert_known_size};
+use crate::known_miss::{KnownMiss, assert_bound_holds, assert_known_size};
 use crate::{
     SEED_COUNT, assert_no_seed_misses, assert_seeds_meet_bounds, assert_seeds_pass, assert_sweep_and_seeds_pass,
     assert_sweep_passes, simulate_judged,
@@ -340,4 +341,54 @@ fn video_returns_within_3_s_after_a_period_of_heavy_loss_at_the_relay() {
         broadcast = [{ name = 'b', media = 'm', ramp_s = 1, viewer_count = 20 }]
         event = [{ at_s = 5, action = 'set_link', target = 'relay:all', link = 'lossy', duration_s = 4 }]";
     assert_sweep_passes(text, &FaultConfig::default());
+}
+
+/// Simulates the `full_network` example's case of 160% of a datagram limit.
+fn simulate_datagram_limit(seed: u64) -> Report {
+    let text = "name = 'full'\nseed = 1\nduration_s = 42\ncluster = { relay_count = 4, roster_count = 1 }
+        media.thin = { audio_kbps = 32, video_kbps = 100 }\nmedia.audio = { audio_kbps = 32 }
+        link.good = { loss_percent = 5, rtt_ms = 30 }\nlink.poor = { loss_percent = 15, rtt_ms = 60 }
+        link.bad = { loss_percent = 20, rtt_ms = 80 }
+        network = { backbone = 'good', publisher = 'good', clients = { good = 40, poor = 40, bad = 20 } }
+        broadcast = [{ name = 'b', media = 'thin', ramp_s = 4, viewer_count = 200, joins_per_s = 2, leaves_per_s = 2 }]
+        calls = { count = 15, media = 'audio', ramp_s = 4, mean_duration_s = 1000 }";
+    let scenario = Scenario { seed, ..Scenario::parse(text).unwrap() };
+    let simulate_limit = |datagrams_per_s| {
+        let bottleneck = Bottleneck {
+            scope: BottleneckScope::Clients,
+            period: Duration::from_secs(12)..Duration::from_secs(32),
+            datagrams_per_s,
+            bytes_per_s: f64::INFINITY,
+            max_queue_delay: Duration::from_secs(1),
+        };
+        simulate(&scenario, &FaultConfig { bottleneck: Some(bottleneck), ..FaultConfig::default() })
+    };
+    let loads = simulate_limit(f64::INFINITY).offered_loads;
+    let demand = loads[12..32].iter().map(|load| load.datagram_count).sum::<u64>() as f64 / 20.0;
+    simulate_limit(demand / 1.6).report
+}
+
+fn measure_missing_percent(seed: u64) -> f64 {
+    100.0 - simulate_datagram_limit(seed).viewers.total.deliveries.all.delivered_percent.unwrap()
+}
+
+#[test]
+fn viewers_get_most_frames_at_160_percent_of_a_datagram_limit() {
+    let mut missing_percents: Vec<f64> = (1..=5).into_par_iter().map(measure_missing_percent).collect();
+    missing_percents.sort_by(f64::total_cmp);
+    assert!(missing_percents[2] <= 17.0, "the median of {missing_percents:?} exceeds 17%");
+}
+
+#[test]
+#[should_panic(expected = "frames are missing")]
+fn viewers_get_96_percent_of_the_frames_at_160_percent_of_a_datagram_limit() {
+    assert_bound_holds("frames are missing", 1..=2, 4.0, 35.0, measure_missing_percent);
+}
+
+#[test]
+#[should_panic(expected = "joins are late")]
+fn viewers_join_within_3_s_at_160_percent_of_a_datagram_limit() {
+    assert_bound_holds("joins are late", 1..=12, 3000.0, 20_000.0, |seed| {
+        simulate_datagram_limit(seed).viewers.total.join_ms.max.unwrap() as f64
+    });
 }
