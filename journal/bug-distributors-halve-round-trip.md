@@ -25,7 +25,7 @@ The successor had also given up each incarnation after 2 s without a relay's sub
 Sealing under a share that nobody has stored would allow no longer round trip, and would confirm frames whose key may never arrive.
 
 **Limit.** Above a round trip of 1 s, an eviction at the embedded distributor or the death of an external one can still pause the publisher briefly.
-Without a nearer standby, a real publisher lost up to 2% of its frames at 2.0 s, and 30% at 2.1 s.
+Without a nearer standby, a real publisher lost up to 2% of its frames at 2.0 s, and 30% at 2.1 s. `publisher_with_a_round_trip_of_2100_ms_sends_every_frame` is expected to fail.
 
 ## The distributor
 

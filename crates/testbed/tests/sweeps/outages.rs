@@ -1,6 +1,7 @@
 //! Waits that the random schedules have shown, each reduced to its cause. The scenarios are in `outages/`.
 
 use blindrelay_testbed::sim::FaultConfig;
+use rayon::prelude::*;
 
 use crate::known_miss::KnownMiss;
 use crate::{assert_sweep_passes, simulate_seed};
@@ -43,6 +44,18 @@ fn publisher_needs_no_probe_after_leaving_a_relay_that_has_narrowed() {
 #[test]
 fn small_audience_leaves_a_relay_that_withholds_its_readmission() {
     assert_sweep_passes(include_str!("outages/withheld-readmission.toml"), &FaultConfig::default());
+}
+
+/// About 2 seeds of 40 still miss P5, and 13 did while one key ended the suspicion for good.
+#[test]
+fn most_audiences_leave_a_relay_that_delivers_only_some_keys_in_time() {
+    let has_failed = |seed: &u64| {
+        let report = simulate_seed(include_str!("outages/intermittent-keys.toml"), *seed);
+        assert!(report.misses.max_wait_ms <= 6000, "{report}");
+        !report.list_failures().is_empty()
+    };
+    let failed_seeds: Vec<u64> = (1..=40).into_par_iter().filter(has_failed).collect();
+    assert!(failed_seeds.len() <= 7, "{failed_seeds:?}");
 }
 
 /// A known issue: the lag of the lossy relay, its stall and the trial's catch-up add up for single viewers.
