@@ -1,7 +1,7 @@
 # The waits of overlapping faults
 
 The goal was to lower the share of [random schedules](zone-failures.md#the-random-schedules) that miss P5 from 7.3% to 2%, with no wait over 6 s. **It was not reached.**
-The changes below repair about 45 of 140 minimized misses, but the rate on fresh seeds hardly moved. Most misses are sums that are just above 3 s, so any change of timing draws a new sample of them.
+The changes below repair about 45 of 140 minimized misses, but the rate on fresh seeds did not move measurably. Any change of timing draws a new sample of misses, so a repaired seed proves little.
 
 ## Method
 
@@ -27,7 +27,16 @@ The minimized schedules were traced, and each cause that a general rule could re
 
 ## Rates
 
-RATES
+The counts leave out misses that are only pictures behind a rate limit, which the earlier verdict did not judge. The later builds include the day's changes to congestion control and overload.
+
+| Schedules | Before | After |
+| --- | --- | --- |
+| One zone | 71 of 1,000; 10 over 6 s | 20 of 300 fresh ones (from 9600000); 2 over 6 s |
+| Zones and renditions | 73 of 1,000; 9 over 6 s | 48 of 600 fresh ones (from 2000009500000 and 2000009600000); 12 over 6 s |
+| The same 500 with zones (from 2000009400000), with this entry's table of changes only | 49; 5 over 6 s | 46; 7 over 6 s |
+| The same 150 with standbys (from 3000009300000) | 44; 9 over 6 s | 41; 8 over 6 s |
+
+No difference exceeds the noise. Of three seeds that were known to be hard, 2000007700212 and 2000007700555 now pass, and 2000007700195 does not.
 
 ## What remains
 
@@ -52,7 +61,8 @@ A copy with 180 viewers and the two lossy relays (`lossy-relays-in-turn`) showed
 The copy missed P5 on 7 of 8 seeds before, and does on 5 of 18. In the remaining misses the relay lags by over a second before it stalls, so the trial's first frames are late or stay undecoded.
 `every_viewer_leaves_two_lossy_relays_within_3_s` is expected to fail.
 
-FULL
+The whole scenario keeps P5 on 6 of 12 seeds from 83000, where 0.4.0 did on 2 of 20. It has at most 3 false failovers instead of 17. Five misses are single viewers with up to 3.8 s or too many undecoded frames.
+On 83008, 155 waits took up to 11.5 s after the ingest relay narrowed, which is not traced. On seed 1 of an earlier build, both parties of a call returned to a narrow relay and had no picture for 20 s.
 
 ## Failed attempts
 

@@ -73,3 +73,12 @@ fn crowd_leaves_a_relay_that_withholds_its_readmission_within_3_s() {
     KnownMiss { max_wait_ms: 6500, max_count: 3200 }
         .assert_p5_holds(1..=1, |seed| simulate_seed(include_str!("outages/withheld-crowd-readmission.toml"), seed));
 }
+
+/// A known issue: the viewers' trials double the subscriptions, and the egress limit then withholds the video.
+#[test]
+#[should_panic(expected = "P5 is violated")]
+fn video_returns_within_3_s_after_a_publishers_outage_at_an_egress_limit() {
+    KnownMiss { max_wait_ms: 24_000, max_count: 200 }.assert_p5_holds(21..=28, |seed| {
+        simulate_seed(include_str!("outages/publisher-outage-at-egress-limit.toml"), seed)
+    });
+}
