@@ -239,7 +239,7 @@ impl LinkMonitor {
     }
 
     /// Returns whether the link itself explains a lag.
-    fn is_repairing(&self, status: &LinkStatus) -> bool {
+    pub fn is_repairing(&self, status: &LinkStatus) -> bool {
         let is_lossy = status.is_path_overloaded && status.receive_loss > MAX_TOLERATED_LOSS;
         status.has_incomplete_media || is_lossy || self.has_heavy_loss()
     }

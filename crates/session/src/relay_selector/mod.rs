@@ -256,9 +256,9 @@ impl RelaySelector {
         self.find_link(link).is_some_and(|link| link.monitor.is_silent())
     }
 
-    /// Returns whether the relay of the activated `link` answers pings, but has failed otherwise.
+    /// Returns whether the relay of the activated `link` answers pings, but has failed for another cause than loss.
     pub fn is_stalled(&self, link: LinkId) -> bool {
-        self.find_link(link).is_some_and(|link| link.monitor.is_stalled())
+        self.find_link(link).is_some_and(|it| it.monitor.is_stalled() && !it.monitor.is_repairing(&it.monitor.status))
     }
 
     /// Returns when the relay of the activated `link` has left a ping unanswered, unless a packet arrives. A silence takes more.

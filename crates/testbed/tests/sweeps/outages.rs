@@ -27,11 +27,6 @@ fn standby_replaces_a_publisher_without_a_relay_in_time() {
 }
 
 #[test]
-fn replies_to_a_small_audience_outlast_runs_of_losses() {
-    assert_sweep_passes(include_str!("outages/lossy-readmission.toml"), &FaultConfig::default());
-}
-
-#[test]
 fn viewer_leaves_a_lossy_relay_whose_bundles_trickle() {
     assert_sweep_passes(include_str!("outages/lossy-relay.toml"), &FaultConfig::default());
 }

@@ -28,8 +28,6 @@ const DEFERRAL_MARGIN: Duration = Duration::from_millis(140);
 /// The control flow repeats by a timer on a link with more loss than this, unless a queue may be the cause.
 const MIN_REPEAT_LOSS: f64 = 0.02;
 const MAX_REPEAT_QUEUE_DELAY: Duration = Duration::from_millis(100);
-/// The background flow repeats too while it holds no more than this. Beyond that it is limited by its rate, and not by repair.
-const MAX_REPEATED_BACKGROUND_LENGTH: usize = 16_000;
 /// On an overloaded path the peer holds its acknowledgements back, and the round trip is growing.
 const OVERLOAD_PROBE_DELAY: Duration = Duration::from_millis(250);
 /// Exceeds the bundle interval of a call, so that a continuous stream causes no probe.
@@ -181,8 +179,7 @@ impl Link {
     }
 
     fn may_repeat(&self, flow: Flow) -> bool {
-        let is_short = || self.senders[flow as usize].get_unacknowledged_length() <= MAX_REPEATED_BACKGROUND_LENGTH;
-        (matches!(flow, Flow::Control | Flow::Media) || (flow == Flow::Background && is_short()))
+        matches!(flow, Flow::Control | Flow::Media)
             && !self.saves_sends()
             && !self.is_spare()
             && self.controller.policy().repair_loss > MIN_REPEAT_LOSS
