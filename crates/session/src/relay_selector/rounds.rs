@@ -134,6 +134,8 @@ impl RelaySelector {
         let suspects = Vec::from_iter(entries.iter().filter(|entry| entry.history.is_suspect(now)));
         let (may_leave_zone, has_working_link) = (self.may_leave_zone(now, endpoint), self.has_working_link());
         let has_sound_link = self.links.iter().any(ActiveLink::is_sound);
+        // The cause may be an overloaded network, to which handshakes add.
+        let is_lossy = self.links.iter().any(|link| link.monitor.is_repairing(&link.monitor.status));
         let is_allowed = |entry: &&Entry| {
             let Entry { candidate, rank, history } = entry;
             let is_target = match goal {
@@ -149,14 +151,14 @@ impl RelaySelector {
             // If the last working relay is about to leave or serves badly, another may have restarted or recovered.
             let may_serve = match history.last_response {
                 Response::Absence => true,
-                Response::Greeting => goal == Goal::Replacement,
+                Response::Greeting => goal == Goal::Replacement && !is_lossy,
                 Response::Overload => false,
             };
             let is_urgent = !has_working_link || (!has_sound_link && may_serve);
             goal.accepts_rank(*rank)
                 && is_target
                 && now >= history.retry_after_end
-                && (history.has_hint || (now >= self.refusals.next_attempt && history.is_due(now, is_urgent)))
+                && (history.has_hint || (now >= self.refusals.next_attempt && history.is_due(now, is_urgent, is_lossy)))
                 && (!self.is_remote(*rank) || may_leave_zone)
                 && self.open_attempts().all(|attempt| {
                     attempt.candidate.contact != candidate.contact
@@ -171,7 +173,7 @@ impl RelaySelector {
         let get_score = |Entry { candidate, rank, history }: &&Entry| {
             let is_diversion =
                 if has_refusals { history.last_response == Response::Overload } else { self.is_remote(*rank) };
-            let penalized_since = Some(history.last_failure).filter(|_| !history.is_due(now, false));
+            let penalized_since = Some(history.last_failure).filter(|_| !history.is_due(now, false, false));
             let recent_attempt = history.last_attempt.filter(|time| *time >= self.search.start);
             let is_passed_over = is_diverted && !is_diversion;
             (
@@ -261,7 +263,7 @@ impl RelaySelector {
             let is_retried = |it: &Entry| {
                 !is_responsive(it)
                     && (it.candidate.contact.key == own.contact.key) == is_own
-                    && (!has_asked || it.history.is_due(now, false))
+                    && (!has_asked || it.history.is_due(now, false, false))
             };
             has_asked |= self.start_attempt(
                 now,
