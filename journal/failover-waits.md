@@ -17,7 +17,6 @@ The minimized schedules were traced, and each cause that a general rule could re
 | A search that had slowed for a stall stayed slow when the relay died | Silence restarts it | `search_restarts_when_the_stalled_relay_falls_silent` |
 | A relay's penalty outlasted the need for it | The shortest retry delay applies once the own relay drains or fails, and counts from the last attempt if the relay answered that | `viewer_retries_a_relay_that_had_failed_once_its_own_drains` |
 | Eight viewers waited for their readmission as long as a crowd | The timeout triples only at a relay that states a crowd, and grows by half elsewhere | `withheld-readmission`: 12 and 0 miss |
-| A run of losses cost a reply several round trips | The background flow repeats like the control flow while it holds up to 16 kB | `lossy-readmission`: 1.59 and 1.27 s |
 | A standby relay with only forged bundles got no copy while the uplink was congested | A reduced first copy does not explain invalid data, so it does not delay that request | `forging-ingest-relay`: 12 and 0 miss |
 | A publisher without a relay was ready for 2 s, and its standby waited another second | It is ready for 1 s | `isolated-publisher`: 12 and 0 miss |
 | A publisher stayed at a narrow ingest relay, whose queue had ended with the video, and then probed at the next | It compares the two links' queues before the loss of the video, and needs no probe after leaving for loss or delay | `narrowing-ingest-relay`: 5 and 0 miss |
@@ -70,3 +69,5 @@ On 83008, 155 waits took up to 11.5 s after the ingest relay narrowed, which is 
 - **Counting the retry delay from the last attempt for absent relays too** sent too many datagrams in an outage.
 - **A crowd's timeout from the signed admission delay** outlasted the publisher's pauses. **No longer timeout at all** for a small audience was reverted too.
 - **A relay's penalty of 2.2 s for a gap** kept its greeting incomplete, so viewers avoided a relay that had recovered.
+- **Repeats of the background flow** shortened a lossy readmission from 1.59 to 1.27 s. One seed of `tight-links` then missed P5 by 0.2 s, probably by chance, so they were reverted.
+- **Repeated requests and early retries on a lossy link** made single viewers wait just over 3 s in an overloaded network (`repair_does_not_multiply_the_load_on_a_short_queue`). They now need a link without heavy loss. That test has little margin.
