@@ -66,6 +66,7 @@ of its time, and its figures are not updated. The [docs](../README.md#documentat
 | [relay-selector-rewrite](relay-selector-rewrite.md) | Roles, one score and two backoffs, in place of the selector's special cases |
 | [zones](zones.md) | Keeping a failover from filling the link between zones |
 | [stalls](stalls.md) | Stalled processes on a saturated link |
+| [failover-waits](failover-waits.md) | The waits of overlapping faults |
 
 ## Speed and scale
 
@@ -496,6 +497,10 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-lost-switch-keyframe](bug-lost-switch-keyframe.md) | A feed did not learn that its keyframe had expired |
 | [bug-reissue-renews-previous-key](bug-reissue-renews-previous-key.md) | A renewal returned to a subscriber's previous key |
 | [bug-studio-stays-paused](bug-studio-stays-paused.md) | A studio stayed paused after the roster had returned |
+| [bug-lost-requests](bug-lost-requests.md) | One lost message left a subscriber waiting |
+| [bug-publisher-outage-at-egress-limit](bug-publisher-outage-at-egress-limit.md) | Video stays frozen after a publisher's outage at an egress limit (open) |
+| [bug-searches-fill-full-network](bug-searches-fill-full-network.md) | Searches kept a full network full |
+| [bug-video-returns-late](bug-video-returns-late.md) | Video returned late after a fault of its path |
 
 ## Ground work for 0.4.0
 
