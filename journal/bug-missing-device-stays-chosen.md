@@ -9,6 +9,8 @@ Two models that tested the pages found these.
 
 **Fix.** A microphone or a camera stays chosen, and keeps a row in its menu. A request for a missing one fails, and says that another press uses the default one. That press still tries the chosen device first.
 
+A script on a loaded machine showed that a device which was chosen while another one opened was ignored, although the menu named it. The request is now repeated for the new choice.
+
 A withdrawn permission was also reported as a disconnected device. The page now reads the permission when a track ends.
 
-**Tests.** The last two of `call-audio.test.js`, and the last of `desk.test.js`.
+**Tests.** The last three of `call-audio.test.js`, and the last of `desk.test.js`.

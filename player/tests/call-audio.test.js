@@ -7,7 +7,7 @@ import { chromium } from "playwright-core";
 
 import { AudioClock } from "../src/media/audio-clock.js";
 import { findProgram } from "./browser.js";
-import { CallPage, REPORTER, launchChromium, startCallCluster } from "./call-page.js";
+import { CallPage, REPORTER, installMicrophonePrompt, launchChromium, startCallCluster } from "./call-page.js";
 import { waitUntil } from "./cluster.js";
 import { SoundServer } from "./sound-server.js";
 import { StudioPage, startStudioCluster } from "./studio-page.js";
@@ -157,6 +157,24 @@ test("a chosen microphone that disappears and returns is the one that opens agai
   await desk.waitForText("#notice", "The chosen microphone is not connected");
   await desk.page.evaluate("absentId = undefined");
   await desk.pressButton("Check microphone");
+  await desk.waitForText("#microphone", "Mute");
+  assert.equal(await desk.page.evaluate("stream.getTracks()[0].getSettings().deviceId"), deviceId);
+});
+
+test("a microphone that is chosen while another one opens is the one in use", async (context) => {
+  const [cluster, browser] = await Promise.all([startCallCluster(context, 1), launchChromium(REPORTER)]);
+  context.after(() => browser.close());
+  const desk = await CallPage.openDesk(browser, cluster);
+  await desk.page.evaluate(`{
+    const getUserMedia = navigator.mediaDevices.getUserMedia.bind(navigator.mediaDevices);
+    navigator.mediaDevices.getUserMedia = async (constraints) => (window.stream = await getUserMedia(constraints));
+    undefined;
+  }`);
+  await desk.page.evaluate(installMicrophonePrompt);
+  await desk.pressButton("Check microphone");
+  await desk.pressButton("Devices");
+  const [deviceId] = await desk.page.selectOption("#microphone-choice", { index: 2 });
+  await desk.page.evaluate("allowMicrophone()");
   await desk.waitForText("#microphone", "Mute");
   assert.equal(await desk.page.evaluate("stream.getTracks()[0].getSettings().deviceId"), deviceId);
 });

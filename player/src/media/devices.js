@@ -134,6 +134,11 @@ export class DeviceSlot {
         capture.stopCapture();
         return false;
       }
+      if (kind !== "screen" && deviceId !== menu.deviceId) {
+        // The user has chosen another device meanwhile.
+        capture.stopCapture();
+        return this.openDevice(kind, menu);
+      }
       capture.track.onended = async () => {
         const endRequestCount = this.#requestCount;
         this.#setCapture(undefined, undefined, "");
