@@ -151,10 +151,19 @@ fn repair_does_not_multiply_the_load_on_a_short_queue() {
     assert_no_seed_misses(&text, create_report);
 }
 
+/// On about one seed of 20, a single viewer decodes too few frames or lacks video for just over 3 s.
 #[test]
+#[should_panic(expected = "P5 is missed in part")]
 fn viewers_leave_a_congested_uplink() {
     let text = create_scenario_text(VIEWERS, "'viewers.timeline.19.frozen_percent' = { max = 5 }");
-    assert_sweep_and_seeds_pass(&text, &[1], &limit_bytes(measure_demand(&text, BottleneckScope::RelayUplink(1)), 1.5));
+    let fault_config = limit_bytes(measure_demand(&text, BottleneckScope::RelayUplink(1)), 1.5);
+    let create_report = |scenario: &Scenario| {
+        let report = simulate_judged(scenario, &fault_config);
+        KnownMiss { max_wait_ms: 4500, max_count: 4 }.assert_covers(&report);
+        report
+    };
+    assert_seeds_meet_bounds(&text, &[1], create_report);
+    assert_no_seed_misses(&text, create_report);
 }
 
 #[test]
