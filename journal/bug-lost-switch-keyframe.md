@@ -30,3 +30,9 @@ The first relay raised the rendition while the viewer waited for its key. A seco
 
 A joiner that has had bundles but no frame for 400 ms now limits its rendition. On ten seeds of twelve joiners, 202 refused pictures became 0, and 1.1% frozen became 0.
 Test: `joiner_misses_no_picture_while_all_distributors_are_paused`.
+
+## Open: `zone-survivor`
+
+The fix did not make it pass. With all changes of that day, it missed P5 on both seeds that were run in full, 7700 and 7701. Cut to 30 s, one of them leaves 58 frames of a viewer undecoded,
+and the other has a resumption of 2,052 ms against a bound of 2,000. The build before those changes passes both cut runs, and so does a build with only the changes to feeds and congestion control.
+One with only the changes to relay selection fails one. Two seeds do not separate a regression from chance.
