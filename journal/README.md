@@ -67,6 +67,7 @@ of its time, and its figures are not updated. The [docs](../README.md#documentat
 | [zones](zones.md) | Keeping a failover from filling the link between zones |
 | [stalls](stalls.md) | Stalled processes on a saturated link |
 | [failover-waits](failover-waits.md) | The waits of overlapping faults |
+| [failover-patch](failover-patch.md) | Fixes of P5 that made the night worse |
 
 ## Speed and scale
 
@@ -470,7 +471,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-trial-closed-for-slow-ingest](bug-trial-closed-for-slow-ingest.md) | A publisher closed its trial for an ingest relay that had become slow |
 | [bug-late-joins-after-distributor-death](bug-late-joins-after-distributor-death.md) | Joins were late for 15 s after a distributor's death |
 | [bug-successor-replaces-later-publisher](bug-successor-replaces-later-publisher.md) | A studio's late end replaced a publisher that had just started |
-| [bug-takeover-repeats-capture](bug-takeover-repeats-capture.md) | A takeover can repeat a tenth of a second (open) |
+| [bug-takeover-repeats-capture](bug-takeover-repeats-capture.md) | A takeover repeated a tenth of a second (partly open) |
 | [bug-callers-get-false-states](bug-callers-get-false-states.md) | Callers were told "declined" and "offline" when neither was true |
 | [bug-dead-session-outlasts-restart](bug-dead-session-outlasts-restart.md) | A page kept a dead session to a restarted relay |
 | [bug-documented-steps-fail](bug-documented-steps-fail.md) | The operator's documented steps failed |

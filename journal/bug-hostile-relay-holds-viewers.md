@@ -4,14 +4,12 @@
 
 ## Skipped bundles
 
-A viewer compared relays only if gaps followed each other within 640 ms. A relay that skipped one bundle a second kept it, although each gap costs the video up to its next keyframe.
+A viewer compares relays only if gaps follow each other within 640 ms. A relay that skips one bundle a second keeps it, although each gap costs the video up to its next keyframe.
 
 **Failed attempt.** With a window of 3 s, the viewer leaves that relay, but stays at one that skips a bundle every 3.2 s. Any window leaves such a rate. And gaps that
-all relays share, as after a loss on the publisher's uplink, then cost each viewer two or three trials a minute and a false move, where they cost none before.
+all relays share, as after a loss on the publisher's uplink, then cost each viewer two or three trials a minute and a false move, where they now cost none.
 
-**Partial fix.** A gap now counts for 2.2 s, the age of the oldest keyframe, and a trial wins only if the old relay has another gap that the trial does not share.
-
-**Tests.** `viewer_leaves_a_relay_that_skips_one_bundle_a_second` was an expected failure and passes. `viewer_leaves_a_relay_that_skips_one_bundle_in_3_s` is expected to fail.
+**Test.** `viewer_leaves_a_relay_that_skips_one_bundle_a_second` is expected to fail.
 
 ## Forged replies
 
@@ -23,9 +21,10 @@ Any subscriber could then also make a relay change its parent.
 
 **Test.** `ingest_relay_that_forges_some_replies_delays_no_join` is expected to fail.
 
-## Without an attempt
+## Without a test or an attempt
 
-A relay can also send only the lowest rendition, lag by up to 10 s, drop a tenth of a call's frames, and withhold replies under a crowd's admission delay. A narrow link or a real crowd
+A relay can also send only the lowest rendition, lag by up to 10 s, drop a tenth of a call's frames, and cause a signed admission delay in a crowd. A narrow link or a real crowd
 looks the same to a client. The [threat model](../docs/threat-model.md#what-a-hostile-party-can-still-disrupt) lists them.
-`viewer_leaves_a_relay_that_falls_behind_by_an_eighth` and `crowd_leaves_a_relay_that_withholds_its_readmission_within_3_s` are expected to fail. The second has 3,000 viewers, and 1,500 stay within the bound.
-The lowest rendition and the call's tenth have no test, because an honest relay under load does the same.
+
+`crowd_leaves_a_relay_that_withholds_its_readmission_within_3_s` and `audience_leaves_a_relay_that_delivers_only_some_keys_in_time` show two of the other ways.
+[A patch](failover-patch.md) that is not applied counts a gap for 2.2 s, so that viewers leave a relay that skips one bundle a second.

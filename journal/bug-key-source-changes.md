@@ -16,17 +16,15 @@ A viewer now asks for a clock proof 2 s before that would happen (`frames_that_w
 
 The first test passed without its fix until the embedded distributor was stopped, because that usually supplies the missing keys sooner.
 
-## A long roster outage during a failover
+## Open: a long roster outage during a failover
 
-If the outage started within about 2 s of a distributor's death and lasted for over about 7 s, that distributor's viewers lost up to 2.5 s of frames. They reported the gap, but the publisher counted the frames as confirmed.
-No distributor may admit them before the frames are stale. Two alternatives cost more than the loss:
+If the outage starts within about 2 s of a distributor's death and lasts for over about 7 s, that distributor's viewers still lose up to 2.5 s of frames. They report the gap, but the publisher counts the frames as confirmed.
+No distributor may admit them before the frames are stale. The alternatives cost more than the loss:
 
 - A publisher that waits until those viewers have moved pauses the whole audience at every failure of a distributor.
 - A second session for every viewer doubles the distributors' work and the key traffic.
 
-**Fix.** The publisher need not know that the viewers have moved, only that the roster answered for long enough. It seals under a generation that a silent distributor lacks
-once it has a view from 1.8 s after that distributor's last report, or while its view is so young that it shows no outage. Otherwise the last complete generation expires, and it pauses.
-`frames_get_their_key_after_a_long_roster_outage_during_a_failover` was an expected failure, and now passes for starts of the outage from 5.6 to 7.4 s.
+`frames_get_their_key_after_a_long_roster_outage_during_a_failover` is expected to fail.
 
-**Open.** The 2.5 s of a view's validity bound that time. Viewers that need over 0.6 s for their admission still lose the frames: 202 frames lacked their key at a round trip of 600 ms.
-`frames_of_distant_viewers_get_their_key_after_a_long_roster_outage_during_a_failover` is expected to fail.
+[A patch](failover-patch.md) that is not applied ends the loss for viewers that need under 0.6 s for an admission. The publisher then seals under a generation that a silent distributor lacks only
+once it has a view from 1.8 s after that distributor's last report, or while its view is too young to show an outage. At a round trip of 600 ms, 202 frames still lacked their key.

@@ -1,5 +1,7 @@
 # One lost message left a subscriber waiting
 
+**The fixes below are not in the product.** They are in [a patch](failover-patch.md) that made the whole night worse, and their tests are expected to fail or are in that patch.
+
 **Found by** the [random schedules](failover-waits.md), in which a relay drops, alters or replays control messages for a few seconds. Each was minimized and traced.
 
 | How it showed | Cause | Fix | Test |

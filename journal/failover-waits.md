@@ -1,5 +1,7 @@
 # The waits of overlapping faults
 
+**The fixes below are not in the product.** They are in [a patch](failover-patch.md) that made the whole night worse, and their tests are expected to fail or are in that patch.
+
 The goal was to lower the share of [random schedules](zone-failures.md#the-random-schedules) that miss P5 from 7.3% to 2%, with no wait over 6 s. **It was not reached.**
 The changes below repair about 45 of 140 minimized misses, but the rate on fresh seeds did not move measurably. Any change of timing draws a new sample of misses, so a repaired seed proves little.
 
@@ -22,7 +24,7 @@ The minimized schedules were traced, and each cause that a general rule could re
 | A publisher stayed at a narrow ingest relay, whose queue had ended with the video, and then probed at the next | It compares the two links' queues before the loss of the video, and needs no probe after leaving for loss or delay | `narrowing-ingest-relay`: 5 and 0 miss |
 | Each bundle of a lossy relay restarted the wait for a lasting defect | An overdue bundle on such a link is a lasting defect | `lossy-relay`: the worst seed loses 2.3 and 1.2% |
 
-[Lost requests](bug-lost-requests.md), [skipped bundles](bug-hostile-relay-holds-viewers.md#skipped-bundles) and [a roster outage during a change of distributor](bug-key-source-changes.md#a-long-roster-outage-during-a-failover) have their own entries.
+[Lost requests](bug-lost-requests.md), [skipped bundles](bug-hostile-relay-holds-viewers.md#skipped-bundles) and [a roster outage during a change of distributor](bug-key-source-changes.md#open-a-long-roster-outage-during-a-failover) have their own entries.
 
 ## Rates
 

@@ -213,6 +213,7 @@ At p50, joins take 2.0 times their limit, failovers 1.5 to 2.0, the restart 1.9 
 ### The question after the overload fixes
 
 Does a zone whose host withholds CPU time still collapse, and do joins still wait after a distributor's death? Both showed only on many shared hosts. One run of `browser-night` with seed 9411, in the same layout, answers that.
+It was worse than before, so two more followed. [The patch's entry](failover-patch.md) has all three.
 
 ### The random schedules
 

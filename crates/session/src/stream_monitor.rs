@@ -190,8 +190,8 @@ impl StreamMonitor {
         if let Some((last_timestamp_ms, last_arrival)) = self.last_timestamp {
             let elapsed_ms = timestamp_ms.saturating_sub(last_timestamp_ms).min(u32::MAX.into());
             let allowance = Duration::from_millis(elapsed_ms).mul_f64(MAX_CLOCK_RATIO);
-            // One interruption is a matter for the stall timeout. It counts only if its backlog falls further behind.
-            self.lag = (self.lag + (now - last_arrival).min(MAX_LAG)).saturating_sub(allowance);
+            // A longer interruption is a matter for the stall timeout, and its backlog follows.
+            self.lag = (self.lag + (now - last_arrival).min(SOURCE_TIMEOUT)).saturating_sub(allowance);
         }
         self.last_timestamp = Some((timestamp_ms, now));
     }

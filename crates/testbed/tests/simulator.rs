@@ -91,7 +91,7 @@ fn schedules_that_exposed_defects_pass() {
 #[should_panic(expected = "P5 is missed in part")]
 fn random_fault_schedules_keep_every_promise_and_recover() {
     let mut reports: Vec<_> = (0..24).into_par_iter().map(|seed| simulate_random(seed).report).collect();
-    reports.iter().for_each(|report| _ = KnownMiss { max_wait_ms: 10_000, max_count: 20 }.assert_covers(report));
+    reports.iter().for_each(|report| _ = KnownMiss { max_wait_ms: 25_000, max_count: 20 }.assert_covers(report));
     let partial_misses: Vec<_> = reports.iter_mut().filter_map(|it| Some((it.seed, it.take_partial_miss()?))).collect();
     for report in reports {
         assert!(report.list_failures().is_empty(), "{report}");

@@ -85,12 +85,6 @@ impl Ingest {
                 connection.endpoint.send(previous_link, &Message::SetPrimary(false));
                 if let Some(broadcast) = &mut broadcast {
                     broadcast.replace_ingest_link(&mut connection.endpoint, previous_link, link);
-                    // The standby's link has shown that it does not share the loss or the queue.
-                    if let Some(FailoverReason::Loss | FailoverReason::Delay) =
-                        connection.selector.take_failover_reason()
-                    {
-                        broadcast.discard_bottleneck();
-                    }
                 }
                 // A standby that reports falsely must not cause a move at each loss of a few pings.
                 if self.last_silence_report.take().is_some_and(|time| now.instant < time + SOURCE_TIMEOUT) {
@@ -145,12 +139,7 @@ impl Ingest {
             let is_limited = (is_media_late || broadcast.is_dropping_renditions()) && !fanout.has_hold();
             let standby = healthy_links.iter().find(|other| **other != link && is_limited);
             let links = standby.map(|standby| [link, *standby]);
-            let standby = healthy_links.iter().find(|other| **other != link && !fanout.has_hold());
-            let has_narrowed = standby.is_some_and(|standby| {
-                let lacks_video = !is_complete && is_link_limited;
-                self.queue_comparison.detect_narrowing(now.instant, [link, *standby], lacks_video, &connection.endpoint)
-            });
-            if has_narrowed || self.queue_comparison.detect_bottleneck(now.instant, links, &connection.endpoint) {
+            if self.queue_comparison.detect_bottleneck(now.instant, links, &connection.endpoint) {
                 broadcast.unsubscribe(link);
                 return connection.reject(now.instant, link, FailoverReason::Delay);
             }
@@ -235,15 +224,7 @@ impl Ingest {
                 Message::Join(join) => self.joins.handle_join(now, endpoint, link, join, broadcast),
                 Message::JoinBlocked { sent_count } => self.joins.handle_blocked_report(endpoint, link, sent_count),
                 // A standby reports that another relay has sent it invalid data, or that it has no parent.
-                Message::SourceLost => {
-                    self.report_expiry = now.instant + REPORT_LIFETIME;
-                    broadcast.into_iter().for_each(|broadcast| broadcast.record_source_fault(link));
-                }
-                // Only a relay that has accepted the hello subscribes.
-                Message::Subscribe { .. } => {
-                    connection.report_progress(now.instant, link);
-                    return Some(ConnectionEvent::Message(link, message));
-                }
+                Message::SourceLost => self.report_expiry = now.instant + REPORT_LIFETIME,
                 Message::ParentSilent { incarnation, start, next_generation } => {
                     if let Some(ingest_link) = self.link.filter(|_| now.instant >= self.next_silence_report) {
                         connection.selector.confirm_silence(now.instant, ingest_link);
@@ -281,12 +262,12 @@ impl Ingest {
         }
         broadcast.send_output(now.instant, connection);
         let distributor = broadcast.sender.distributor();
-        let is_external = distributor.header().kind != StreamKind::Media;
         // Only a viewer with several distributors abandons its hello.
-        let wait = if is_external { distributor.get_own_wait(now) } else { Duration::ZERO };
+        let wait =
+            if distributor.header().kind == StreamKind::Media { Duration::ZERO } else { distributor.get_own_wait(now) };
         let queue = (distributor.get_stats(), wait);
         let queue_scale = broadcast.admission_pacer.get_queue_scale();
-        self.joins.grant_credit(now.instant, &mut connection.endpoint, queue_scale, is_external, queue);
+        self.joins.grant_credit(now.instant, &mut connection.endpoint, queue_scale, queue);
     }
 
     /// Opens extra links while a standby takes the stream after such a report, and after a stall at an unused relay.

@@ -198,8 +198,7 @@ impl ViewerNode {
 
     fn update_max_rendition(&mut self) {
         let selector = &self.connection.selector;
-        let (link_count, has_played) = (selector.active_links().count(), self.last_frame.is_some());
-        let Some(rendition) = self.renditions.update_max_rendition(link_count, has_played) else { return };
+        let Some(rendition) = self.renditions.update_max_rendition(selector.active_links().count()) else { return };
         for link in selector.active_links() {
             self.connection.endpoint.send(link, &Message::SetMaxRendition(rendition));
         }
@@ -294,7 +293,7 @@ impl ViewerNode {
                     let endpoint = &self.connection.endpoint;
                     let status = self.media_link.and_then(|previous| endpoint.get_status(previous));
                     if let Some(rate) = status.map(|it| it.receive_rate).or(endpoint.find_narrow_rate(now.instant))
-                        && !self.connection.selector.expects_improvement(link)
+                        && !self.connection.selector.is_comparison(link)
                     {
                         self.connection.endpoint.send(link, &Message::ReceiveRate(rate as u32));
                     }
@@ -304,9 +303,7 @@ impl ViewerNode {
                     self.send_subscription(link);
                     self.send_key_cursor(link);
                     // Such a trial's video starts between keyframes, so its relay requests none.
-                    if self.connection.selector.expects_improvement(link)
-                        && self.renditions.is_video_omitted(now.instant)
-                    {
+                    if self.connection.selector.is_comparison(link) && self.renditions.is_video_omitted(now.instant) {
                         self.keyframe_requests.record_request();
                         self.keyframe_requests.send_due_request(now.instant, Some(link), &mut self.connection.endpoint);
                     }
@@ -386,7 +383,7 @@ impl ViewerNode {
         let has_new_key =
             self.receiver.key_cursor() != previous_cursor || self.receiver.get_newest_key() != previous_key;
         if !self.receiver.lacks_answer() && (lacked_answer || has_new_key) {
-            self.relay_monitor.record_key(now.instant, link, &mut self.connection);
+            self.relay_monitor.record_key(link, &mut self.connection);
             if previous_key.is_none() {
                 self.connection.selector.distributor = None;
                 self.connection.selector.restart_stall_timeout(now.instant, link);
@@ -400,12 +397,7 @@ impl ViewerNode {
                 // Any stall was the publisher's.
                 self.connection.selector.restart_stall_timeout(now.instant, link);
                 self.relay_monitor.reset(now.instant, &mut self.connection);
-                self.connection
-                    .selector
-                    .active_links()
-                    .collect::<Vec<_>>()
-                    .into_iter()
-                    .for_each(|it| self.send_subscription(it));
+                self.send_subscription(link);
                 return self.use_early_bundles(now);
             }
             Ok(Announcement::Current) => {}
@@ -449,14 +441,6 @@ impl ViewerNode {
         }
     }
 
-    /// Repeats the requests to each relay that answers pings but has failed, because it may have lost one or its answer.
-    fn repeat_requests(&mut self, now: Instant) {
-        for link in self.relay_monitor.poll_repeated_links(now, &self.connection.selector) {
-            self.send_subscription(link);
-            self.send_key_cursor(link);
-        }
-    }
-
     fn send_subscription(&mut self, link: LinkId) {
         let Some(incarnation) = self.receiver.get_incarnation() else { return };
         // The keyframe that a joiner has received may be too old for the keys that it will get.
@@ -464,7 +448,7 @@ impl ViewerNode {
         let start =
             if self.is_resuming { Start::Recent(0) } else { last_sequence.map_or(Start::Keyframe, Start::After) };
         let mut renditions = self.renditions.request();
-        if self.connection.selector.expects_improvement(link) {
+        if self.connection.selector.is_comparison(link) {
             // The trial must show that it delivers video, without waiting for a keyframe.
             renditions.current = renditions.current.max(1).min(renditions.max);
         }
@@ -578,7 +562,6 @@ impl Node for ViewerNode {
             self.connection.selector.unfinished_incarnation = self.get_unfinished_incarnation();
             self.connection.advance_selector(now.instant);
             self.process_events(now);
-            self.repeat_requests(now.instant);
             self.follow_deferred_header(now);
             self.receiver.advance(now);
             self.advance_question(now);

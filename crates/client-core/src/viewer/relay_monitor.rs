@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use blindrelay_e2ee::BroadcastReceiver;
-use blindrelay_proto::timeouts::{MAX_SEND_INTERVAL, REPEAT_INTERVAL, VIEWER_KEY_TIMEOUT, VIEWER_WITHHOLDING_TIMEOUT};
+use blindrelay_proto::timeouts::{MAX_SEND_INTERVAL, VIEWER_KEY_TIMEOUT, VIEWER_WITHHOLDING_TIMEOUT};
 use blindrelay_proto::{Bundle, Instant, Now};
 use blindrelay_session::message::Message;
 use blindrelay_session::{FailoverReason, MessageEndpoint, RelaySelector, StreamMonitor, VideoNeed};
@@ -12,8 +12,8 @@ use blindrelay_transport::LinkId;
 
 use crate::relay_connection::RelayConnection;
 
-/// At a crowded relay, the timeout for an admission is this many times longer after a publisher's restart or pause, when
-/// the whole audience asks at once. At any other, half of that leaves the time for a second relay.
+/// The timeout for an admission is this many times longer after a publisher's restart or pause, when the whole
+/// audience asks at once.
 const CROWD_FACTOR: u32 = 3;
 /// The timeout doubles after every second relay that brought no admission or key, this many times at most.
 const MAX_TIMEOUT_EXPONENT: u32 = 3;
@@ -47,9 +47,6 @@ pub struct RelayMonitor {
     /// The links that were suspected since the viewer last had its keys.
     suspicion_count: u32,
     is_in_crowd: bool,
-    /// Whether the relay's last report of a lost source said that it has many viewers.
-    is_relay_crowded: bool,
-    next_repeat: Instant,
     /// When a relay first reported the loss of its source, if no bundle has arrived since.
     source_lost_since: Option<Instant>,
     /// The link that last brought a new bundle or a key.
@@ -75,8 +72,6 @@ impl RelayMonitor {
             last_clearance: now,
             suspicion_count: 0,
             is_in_crowd: false,
-            is_relay_crowded: false,
-            next_repeat: now,
             source_lost_since: None,
             last_supplier: None,
             oldest_deferred: None,
@@ -137,7 +132,6 @@ impl RelayMonitor {
         connection: &mut RelayConnection,
     ) {
         self.source_lost_since.get_or_insert(now);
-        self.is_relay_crowded = is_crowded;
         connection.selector.handle_source_fault(now, link, is_crowded);
     }
 
@@ -295,8 +289,7 @@ impl RelayMonitor {
             let rtt = connection.endpoint.get_status(*link).map_or(Duration::ZERO, |status| status.rtt);
             let base_timeout = match shortage.reason {
                 FailoverReason::WithheldKeys => VIEWER_KEY_TIMEOUT,
-                _ if self.is_in_crowd && self.is_relay_crowded => VIEWER_WITHHOLDING_TIMEOUT * CROWD_FACTOR,
-                _ if self.is_in_crowd => VIEWER_WITHHOLDING_TIMEOUT * CROWD_FACTOR / 2,
+                _ if self.is_in_crowd => VIEWER_WITHHOLDING_TIMEOUT * CROWD_FACTOR,
                 _ => VIEWER_WITHHOLDING_TIMEOUT,
             };
             let timeout = base_timeout * (1 << (self.suspicion_count / 2).min(MAX_TIMEOUT_EXPONENT)) + rtt;
@@ -308,22 +301,10 @@ impl RelayMonitor {
         }
     }
 
-    /// Returns the stalled links, at most once in `REPEAT_INTERVAL`.
-    pub fn poll_repeated_links(&mut self, now: Instant, selector: &RelaySelector) -> Vec<LinkId> {
-        let links =
-            Vec::from_iter(selector.active_links().filter(|it| now >= self.next_repeat && selector.is_stalled(*it)));
-        if !links.is_empty() {
-            self.next_repeat = now + REPEAT_INTERVAL;
-        }
-        links
-    }
-
     /// Records that a message on `link` brought the admission, the next key or a missing answer. Any other link stays suspect.
-    pub fn record_key(&mut self, now: Instant, link: LinkId, connection: &mut RelayConnection) {
+    pub fn record_key(&mut self, link: LinkId, connection: &mut RelayConnection) {
         self.last_supplier = Some(link);
-        // If the shortage outlasts this key, its timeout starts again.
-        self.shortages.retain(|other, shortage| shortage.is_reported && *other != link);
-        self.last_clearance = now;
+        self.shortages.retain(|_, shortage| shortage.is_reported);
         connection.selector.set_suspicion(link, None);
     }
 

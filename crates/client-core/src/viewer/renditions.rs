@@ -10,9 +10,6 @@ use blindrelay_session::RenditionRequest;
 /// A relay that sends a keyframe as a still shows within this time that it omits the next picture.
 const STILL_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// A joiner that has had no key for this long may try another relay. A relay's first probe takes longer.
-const KEY_WAIT: Duration = Duration::from_millis(400);
-
 /// One encoding of a broadcast's video.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[non_exhaustive]
@@ -34,9 +31,6 @@ pub struct RenditionTracker {
     /// Until when omitted video may be the wait for a first keyframe. The first omission starts that wait.
     keyframe_deadline: Option<Instant>,
     is_video_omitted: bool,
-    /// When the first bundle arrived, and for how long others have followed it.
-    first_arrival: Option<Instant>,
-    arrival_duration: Duration,
     /// Until when the keyframe that has ended an omission may be a still.
     still_deadline: Instant,
     request: RenditionRequest,
@@ -50,7 +44,6 @@ impl RenditionTracker {
     pub fn record_bundle(&mut self, now: Instant, bundle: &Bundle<'_>) -> bool {
         let video_layers = bundle.layers.iter().skip(1);
         let frame_counts = bundle.get_frame_counts();
-        self.arrival_duration = now - *self.first_arrival.get_or_insert(now);
         if std::mem::replace(&mut self.incarnation, bundle.incarnation) != bundle.incarnation {
             (self.sequence, self.frame_counts) = (0, [0; MAX_LAYER_COUNT]);
             self.keyframe_deadline.take_if(|_| !self.is_video_omitted);
@@ -121,11 +114,9 @@ impl RenditionTracker {
     }
 
     /// Returns the maximum for a viewer with `link_count` subscriptions, if it has changed. Several relays would each
-    /// switch up at another keyframe, and pictures of alternating renditions cannot be decoded. Until the viewer
-    /// `has_played`, any further relay starts it at the lowest.
-    pub fn update_max_rendition(&mut self, link_count: usize, has_played: bool) -> Option<u8> {
-        let is_waiting_for_key = !has_played && self.arrival_duration > KEY_WAIT;
-        let can_alternate = (link_count > 1 || is_waiting_for_key) && self.renditions.len() > 1;
+    /// switch up at another keyframe, and pictures of alternating renditions cannot be decoded.
+    pub fn update_max_rendition(&mut self, link_count: usize) -> Option<u8> {
+        let can_alternate = link_count > 1 && self.renditions.len() > 1;
         self.overlap_max = can_alternate.then(|| self.overlap_max.unwrap_or(u8::MAX).min(self.request.current.max(1)));
         let limit = self.overlap_max.unwrap_or(RenditionRequest::default().max);
         let max = self.application_max.map_or(limit, |max| max.min(limit));

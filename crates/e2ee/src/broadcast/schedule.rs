@@ -9,7 +9,6 @@ use blindrelay_proto::{Instant, Track};
 use zeroize::Zeroizing;
 
 use super::limits::{FRESHNESS_WINDOW, MAX_KEY_WAIT, VALIDITY};
-use super::share_source::DRAW_INTERVAL;
 use super::signal::GrantedKeys;
 use crate::epoch::Epoch;
 use crate::frame::{OutgoingFrame, SealError};
@@ -29,11 +28,9 @@ const MEMBER_HISTORY: Duration = MAX_KEY_WAIT;
 const VIDEO_TIMEOUT: Duration = Duration::from_secs(5);
 /// Keyframes that follow each other more closely are remembered as one, which bounds their number.
 const KEYFRAME_RESOLUTION: Duration = Duration::from_millis(20);
-/// The viewers of a failed distributor get the generations that it lacks only if the roster answers until another has
-/// admitted them. That is usually within this time of the last draw that it has stored.
-pub(super) const MOVE_DURATION: Duration = Duration::from_millis(1800);
-/// So such a generation activates only under a later view, or under one that is younger than this and shows no outage.
-const MAX_PARTIAL_VIEW_AGE: Duration = VALIDITY.saturating_sub(MOVE_DURATION);
+/// A generation that some distributors lack activates only under a younger roster view. Without the roster, their viewers
+/// can get it neither from them nor from another one. In an outage, the last complete generation outlasts this age.
+const MAX_PARTIAL_VIEW_AGE: Duration = Duration::from_millis(1250);
 
 struct PendingGeneration {
     epoch: Epoch,
@@ -50,8 +47,7 @@ struct PendingGeneration {
 impl PendingGeneration {
     /// Returns whether it may replace an expired generation, given the newest `view_time`.
     fn is_usable(&self, now: Instant, view_time: Option<Instant>) -> bool {
-        let move_end = self.drawn_at.map_or(Instant::ZERO, |time| time + (MOVE_DURATION - DRAW_INTERVAL));
-        let has_roster = view_time.is_some_and(|time| time >= move_end || now < time + MAX_PARTIAL_VIEW_AGE);
+        let has_roster = view_time.is_some_and(|time| now < time + MAX_PARTIAL_VIEW_AGE);
         now < self.valid_until && (self.activate_at.is_some() || (self.is_stored && has_roster))
     }
 }

@@ -54,7 +54,7 @@ pub struct Broadcast {
     parents: RelaySelector,
     neighbors: BTreeMap<LinkId, Neighbor>,
     audience: Audience,
-    /// Those that were added since the last `advance`, or have asked for an earlier incarnation.
+    /// Those that were added since the last `advance`.
     new_viewers: Vec<LinkId>,
     joins: JoinQueue,
     clock_batches: ClockBatches,
@@ -78,6 +78,7 @@ pub struct Broadcast {
     were_keys_withheld: bool,
     /// When a standby relay that the publisher feeds next checks whether it has a parent.
     next_parent_check: Instant,
+    subscriptions_repeated_at: Instant,
     /// When the followers of a key stream may next get a statement of the publisher's outage.
     next_outage_notice: Instant,
     unused_since: Option<Instant>,
@@ -108,6 +109,7 @@ impl Broadcast {
             is_fault_reported: false,
             is_stalled: false,
             were_keys_withheld: false,
+            subscriptions_repeated_at: Instant::ZERO,
             next_parent_check: now,
             next_outage_notice: now,
             unused_since: None,
@@ -238,11 +240,6 @@ impl Broadcast {
                 if let Some((_, end)) = self.previous_end.as_ref().filter(|(previous, _)| *previous == incarnation) {
                     context.endpoint.send(link, end);
                 }
-                // The viewer repeats this while it gets nothing.
-                let is_outdated = self.content.as_ref().is_some_and(|content| content.incarnation() > incarnation);
-                if is_outdated && self.new_viewers.last() != Some(&link) {
-                    self.new_viewers.push(link);
-                }
                 if let Some(content) = self.find_unsubscribed_content(link, incarnation) {
                     if start == Start::Keyframe && content.is_keyframe_superseded(context.now.instant) {
                         start = Start::Recent(0);
@@ -346,12 +343,10 @@ impl Broadcast {
             }
             (Publisher, Message::SetPrimary(is_primary)) => {
                 // The publisher has ended any subscription of a former ingest relay, and needs a new one's position.
-                let Some(neighbor) = self.neighbors.get_mut(&link) else { return };
-                neighbor.is_standby = !is_primary;
-                // A `Subscribe` that has crossed this message would count as the standby's request for a second copy.
-                if std::mem::take(&mut neighbor.is_source) && !is_primary {
-                    context.endpoint.send(link, &Message::Unsubscribe);
-                }
+                self.neighbors.entry(link).and_modify(|neighbor| {
+                    neighbor.is_standby = !is_primary;
+                    neighbor.is_source = false;
+                });
             }
             (Publisher, Message::ReceiptRequest(start)) => {
                 let offer = self.neighbors.get(&link).and_then(|neighbor| neighbor.offer);
@@ -492,7 +487,7 @@ impl Broadcast {
             self.audience.len() > 0 || self.neighbors.values().any(|neighbor| neighbor.role != PeerRole::Parent);
         self.unused_since = if is_needed { None } else { self.unused_since.or(Some(now)) };
         self.update_subscriptions(context);
-        let repeat_time = self.repeat_requests(context);
+        let repeat_time = self.repeat_subscriptions(context);
         let silence_time = self.report_silent_parent(context);
         self.report_isolation(context);
         let loss_time = self.report_source_fault(context);

@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use blindrelay_proto::timeouts::{
-    HEARTBEAT_INTERVAL, MAX_KEYFRAME_AGE, MAX_RESUME_DURATION, RELAY_WITHHOLDING_TIMEOUT, SOURCE_TIMEOUT,
-    TRIAL_DURATION,
+    HEARTBEAT_INTERVAL, MAX_RESUME_DURATION, RELAY_WITHHOLDING_TIMEOUT, SOURCE_TIMEOUT, TRIAL_DURATION,
 };
 use blindrelay_proto::{Bundle, Incarnation, Instant};
 use blindrelay_session::FailoverReason;
@@ -29,8 +28,6 @@ pub struct Neighbor {
     pub has_sent_announcement: bool,
     /// Whether this relay has forwarded a request to the neighbor. No other neighbor may send replies.
     pub has_received_request: bool,
-    /// When this relay repeats its subscription or announcement, while that has no effect.
-    pub next_repeat: Option<Instant>,
     pub has_sent_bundle: bool,
     /// Whether this relay has sent `NewestBundle` to the neighbor.
     pub has_rollback_proof: bool,
@@ -69,7 +66,6 @@ impl Neighbor {
             is_source: false,
             has_sent_announcement: false,
             has_received_request: false,
-            next_repeat: None,
             has_sent_bundle: false,
             has_rollback_proof: false,
             has_reported_isolation: false,
@@ -126,7 +122,7 @@ impl Neighbor {
     }
 
     pub fn record_gap(&mut self, now: Instant) {
-        if self.last_gap.is_some_and(|last_gap| now < last_gap + MAX_KEYFRAME_AGE) {
+        if self.last_gap.is_some_and(|last_gap| now < last_gap + TRIAL_DURATION) {
             self.gap_penalty_end = now + TRIAL_DURATION;
         }
         self.last_gap = Some(now);

@@ -11,8 +11,6 @@ use std::time::Duration;
 use blindrelay_proto::timeouts::{MAX_INTERVAL_STRETCH, MAX_SEND_INTERVAL};
 use blindrelay_transport::{VideoLimit, ViewerRates};
 
-use super::speed_limit::SpeedLimit;
-
 /// The work of one system call that sends, of one received datagram, and of one handshake with its hello.
 const SEND_WORK: f64 = 10_000.0;
 const RECEIVE_WORK: f64 = 5000.0;
@@ -43,9 +41,6 @@ const MIN_VIDEO_SHARE: f64 = 0.1;
 /// Later batches make viewers stall, ping and search. A utilization cannot exceed 1, so it then counts by this factor.
 const MAX_LATENESS: Duration = Duration::from_millis(600);
 const LATE_FACTOR: f64 = 1.33;
-/// A thread that has a [`SpeedLimit`] is overrun from this lateness on. With the longest send interval, that is about a
-/// viewer's stall timeout.
-const MAX_SLOWED_LATENESS: Duration = Duration::from_millis(400);
 /// A crowd of resumptions adds up to this much. That ends by itself, and sooner than withheld video would return.
 const CROWD_LATENESS: Duration = Duration::from_millis(500);
 /// The weight of one sample in each mean.
@@ -77,17 +72,6 @@ pub enum AdmissionState {
     Saturated,
 }
 
-/// How the batches of one update were sent.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-enum Timeliness {
-    #[default]
-    InTime,
-    /// They were late, but faster than the media arrives, as after a keyframe.
-    Late,
-    /// The thread has fallen behind, and does not catch up unless it sends less.
-    Overrun,
-}
-
 /// What a worker has done in each second.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct OperationRates {
@@ -100,12 +84,6 @@ pub struct OperationRates {
     /// To all peers, and to viewers.
     pub bytes: f64,
     pub viewer_bytes: f64,
-}
-
-impl OperationRates {
-    fn get_datagram_work(&self) -> f64 {
-        self.sends * SEND_WORK + self.received_datagrams * RECEIVE_WORK
-    }
 }
 
 /// The measurements since the previous update.
@@ -129,6 +107,13 @@ pub struct LoadSample {
     pub is_congested: bool,
 }
 
+impl LoadSample {
+    fn is_late(&self) -> bool {
+        let max_lateness = if self.has_crowd_backlog { MAX_LATENESS + CROWD_LATENESS } else { MAX_LATENESS };
+        self.lateness >= max_lateness && self.send_interval > MAX_SEND_INTERVAL && self.utilization.is_some()
+    }
+}
+
 /// What a worker may serve until the next update.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Limits {
@@ -149,8 +134,6 @@ pub struct Limits {
     /// The used share of the configured egress, and the highest share that the viewers seek of any resource.
     pub egress_load: f64,
     pub load: f64,
-    /// Whether the thread has recently fallen behind, so that its speed has a limit.
-    pub is_slowed: bool,
 }
 
 impl Limits {
@@ -165,18 +148,7 @@ impl Limits {
         catch_up_limit: usize::MAX,
         egress_load: 0.0,
         load: 0.0,
-        is_slowed: false,
     };
-
-    /// Returns the lateness of batches from which a thread is late, while it `has_crowd_backlog` or not.
-    pub fn get_max_lateness(has_crowd_backlog: bool) -> Duration {
-        if has_crowd_backlog { MAX_LATENESS + CROWD_LATENESS } else { MAX_LATENESS }
-    }
-
-    /// Returns whether the latest update found the batches late.
-    pub fn is_late(&self) -> bool {
-        self.video.is_some_and(|limit| limit.is_urgent)
-    }
 
     /// Restricts the limits to a resource of which calls take `fixed_share`, and each viewer's audio `viewer_share`.
     fn add_resource(&mut self, viewer_count: usize, fixed_share: f64, viewer_share: f64, thresholds: &Thresholds) {
@@ -210,8 +182,6 @@ pub struct AdmissionController {
     /// The viewer count at which the network was last congested, with its growth since.
     network_limit: Option<f64>,
     was_congested: bool,
-    timeliness: Timeliness,
-    speed_limit: Option<SpeedLimit>,
 }
 
 impl AdmissionController {
@@ -239,16 +209,11 @@ impl AdmissionController {
         limits.load = limits.egress_load.max(self.network_limit.map_or(0.0, |limit| viewer_count / limit));
 
         self.backlog_update_count = if sample.has_handshake_backlog { self.backlog_update_count + 1 } else { 0 };
-        self.timeliness = self.judge_lateness(sample);
-        let (is_late, is_overrun) = (self.timeliness >= Timeliness::Late, self.timeliness == Timeliness::Overrun);
         if let Some(speed) = self.update_speed(sample) {
-            limits.is_slowed = self.speed_limit.is_some();
             let viewer_work = VIEWER_WORK + self.audio_rate;
             limits.add_resource(sample.viewer_count, self.call_work / speed, viewer_work / speed, &THREAD_THRESHOLDS);
             let base_work = self.call_work + viewer_work * viewer_count;
-            // The pings and searches of late viewers are no part of the model, and end only once the batches are in time.
-            let other_work = if is_overrun { base_work.max(sample.operations.get_datagram_work()) } else { base_work };
-            let spare_work = speed * VIDEO_UTILIZATION - other_work;
+            let spare_work = speed * VIDEO_UTILIZATION - base_work;
             let max_join_work = (speed - base_work).clamp(speed * MIN_JOIN_SHARE, speed * MAX_JOIN_SHARE);
             limits.handshake_interval = Duration::from_secs_f64(JOIN_WORK / max_join_work);
             limits.join_duration = Duration::from_secs_f64(JOIN_WORK / speed);
@@ -256,22 +221,22 @@ impl AdmissionController {
             limits.catch_up_limit = ((speed * CATCH_UP_UTILIZATION - self.call_work) / playing_work) as usize;
             // Joins displace the higher renditions at once. A short burst is over before the lowest video could restart.
             let join_work = if sample.has_handshake_backlog { max_join_work } else { self.join_work };
-            let is_lasting = self.backlog_update_count > MAX_BURST_UPDATE_COUNT || limits.is_slowed;
+            let is_lasting = self.backlog_update_count > MAX_BURST_UPDATE_COUNT;
             let kept_work = if is_lasting { speed * MIN_VIDEO_SHARE } else { f64::INFINITY };
-            let has_crowd = sample.has_crowd_backlog && !limits.is_slowed;
-            let is_overloaded = (sample.viewer_rates.withholds_lowest_video && !has_crowd) || is_late;
+            let is_overloaded =
+                (sample.viewer_rates.withholds_lowest_video && !sample.has_crowd_backlog) || sample.is_late();
             let lowest_work = if is_overloaded { spare_work } else { speed * WITHHOLDING_UTILIZATION - base_work };
             limits.video = Some(VideoLimit {
                 rate: (spare_work - join_work).max(0.0),
                 lowest_rate: lowest_work.min(kept_work.max(spare_work - join_work)).max(0.0),
-                is_urgent: is_late,
+                is_urgent: sample.is_late(),
             });
             limits.load = limits.load.max((base_work + sample.viewer_rates.sought_video) / (speed * VIDEO_UTILIZATION));
             // The weights may overstate the audio's part, which shows only once the video has stopped.
             may_shed |= sample.viewer_rates.granted_video == 0.0
                 && sample.utilization.is_some()
                 && self.utilization > THREAD_THRESHOLDS.shed
-                && (self.join_work < speed * MIN_JOIN_SHARE || is_overrun);
+                && self.join_work < speed * MIN_JOIN_SHARE;
         }
         if may_shed && limits.state == AdmissionState::Saturated {
             let max_count = (viewer_count * MAX_SHED_SHARE).ceil() as usize;
@@ -280,61 +245,40 @@ impl AdmissionController {
         limits
     }
 
-    fn judge_lateness(&self, sample: &LoadSample) -> Timeliness {
-        if sample.send_interval <= MAX_SEND_INTERVAL || sample.utilization.is_none() {
-            return Timeliness::InTime;
-        }
-        let ViewerRates { base, granted_video, .. } = sample.viewer_rates;
-        let is_catching_up = sample.operations.viewer_bytes
-            > (base + granted_video).max(sample.operations.get_datagram_work())
-            && self.timeliness != Timeliness::Overrun;
-        let is_late = sample.lateness >= Limits::get_max_lateness(sample.has_crowd_backlog);
-        // The viewers of a slowed thread and of its neighbors resume at each other, so a crowd is no excuse.
-        match is_late || (self.speed_limit.is_some() && sample.lateness >= MAX_SLOWED_LATENESS) {
-            true if !is_catching_up => Timeliness::Overrun,
-            _ if is_late => Timeliness::Late,
-            _ => Timeliness::InTime,
-        }
-    }
-
-    /// Returns the modelled work that the thread could do in a second, if it is busy enough to show that or has a limit.
+    /// Returns the modelled work that the thread could do in a second, if it is busy enough to show that.
     fn update_speed(&mut self, sample: &LoadSample) -> Option<f64> {
         if let Some(utilization) = sample.utilization {
-            let OperationRates { handshakes, tls_handshakes, call_bundles, bytes, viewer_bytes, .. } =
-                sample.operations;
+            let OperationRates {
+                sends,
+                received_datagrams,
+                handshakes,
+                tls_handshakes,
+                call_bundles,
+                bytes,
+                viewer_bytes,
+            } = sample.operations;
             let viewer_count = sample.viewer_count as f64;
             let modelled_work = call_bundles * CALL_BUNDLE_WORK + viewer_count * VIEWER_WORK + viewer_bytes;
-            let work = sample.operations.get_datagram_work() + bytes;
-            // A longer interval would save the work beyond the model. At the longest one, nothing is left to save,
-            // unless late batches cause that work.
+            let work = sends * SEND_WORK + received_datagrams * RECEIVE_WORK + bytes;
+            // A longer interval would save the work beyond the model. At the longest one, nothing is left to save.
             let interval_share = sample.send_interval.div_duration_f64(MAX_SEND_INTERVAL + MAX_INTERVAL_STRETCH);
-            let is_overrun = self.timeliness == Timeliness::Overrun;
-            let interval_share = if is_overrun { 0.0 } else { interval_share };
             let excess_work = (work - modelled_work).max(0.0);
             let avoidable_work =
                 excess_work.min(self.join_work.max(handshakes * JOIN_WORK) + excess_work * (1.0 - interval_share));
             let handshake_work = handshakes * HANDSHAKE_WORK + tls_handshakes * TLS_HANDSHAKE_WORK;
             let steady_share = (work - avoidable_work) / (work + handshake_work).max(1.0);
-            let late_factor = if self.timeliness == Timeliness::Late { LATE_FACTOR } else { 1.0 };
-            match &mut self.speed_limit {
-                limit if is_overrun => *limit = Some(SpeedLimit::for_overrun(*limit, work + handshake_work)),
-                Some(limit) => limit.record_work(work + handshake_work, utilization),
-                None => {}
-            }
+            let steady_utilization = utilization * steady_share * if sample.is_late() { LATE_FACTOR } else { 1.0 };
             let ViewerRates { base, granted_video, .. } = sample.viewer_rates;
             let audio_rate = viewer_bytes * base / (base + granted_video).max(1.0) / viewer_count.max(1.0);
             update_mean(&mut self.utilization, utilization);
-            update_mean(&mut self.steady_utilization, utilization * steady_share * late_factor);
+            update_mean(&mut self.steady_utilization, steady_utilization);
             update_mean(&mut self.steady_work, modelled_work);
             update_mean(&mut self.call_work, call_bundles * CALL_BUNDLE_WORK);
             update_mean(&mut self.join_work, handshakes * JOIN_WORK);
             update_mean(&mut self.audio_rate, audio_rate);
         }
         let is_busy = self.utilization.max(sample.utilization.unwrap_or(0.0)) > MIN_UTILIZATION;
-        self.speed_limit = self.speed_limit.and_then(SpeedLimit::advance_age);
-        let speeds =
-            [is_busy.then(|| self.steady_work / self.steady_utilization), self.speed_limit.map(|it| it.get_speed())];
-        speeds.into_iter().flatten().reduce(f64::min).map(|speed| speed.max(MIN_SPEED))
+        is_busy.then(|| (self.steady_work / self.steady_utilization).max(MIN_SPEED))
     }
 }
 

@@ -53,8 +53,6 @@ impl LoadMeter {
         if now >= std::mem::replace(&mut self.last_pause_end, now) + 2 * CATCH_UP_DURATION {
             (self.catch_up_end, self.last_work_end) = (now + CATCH_UP_DURATION, None);
             self.period.lateness = Duration::ZERO;
-        } else {
-            self.catch_up_end = now;
         }
     }
 

@@ -4,7 +4,6 @@ mod balance;
 mod controller;
 mod crowd;
 mod load_meter;
-mod speed_limit;
 mod survey;
 #[cfg(test)]
 mod tests;
@@ -29,8 +28,6 @@ use self::tls_budget::TlsBudget;
 use crate::RelayConfig;
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(250);
-/// Batches that become late bring the next update forward, to this time after the last one.
-const MIN_UPDATE_INTERVAL: Duration = Duration::from_millis(100);
 const LONGEST_SEND_INTERVAL: Duration = MAX_SEND_INTERVAL.saturating_add(MAX_INTERVAL_STRETCH);
 
 /// What the worker knows beyond its endpoint and its load meter.
@@ -141,12 +138,7 @@ impl Capacity {
     }
 
     pub fn poll_timeout(&self) -> Instant {
-        let max_lateness = Limits::get_max_lateness(self.crowd_detector.has_backlog(self.last_update));
-        let has_become_late = self.load_meter.period.lateness >= max_lateness
-            && self.limits.video.is_some()
-            && !self.limits.is_late()
-            && !self.load_meter.is_catching_up(self.last_update);
-        self.last_update + if has_become_late { MIN_UPDATE_INTERVAL } else { UPDATE_INTERVAL }
+        self.last_update + UPDATE_INTERVAL
     }
 
     /// Returns whether the latest update was one of those, twice a second, in which the worker balances its load.

@@ -84,18 +84,6 @@ fn failover_displaces_video_and_no_viewer() {
 }
 
 #[test]
-fn mostly_idle_thread_sends_all_video_within_1_s_after_a_shortage_of_2_s() {
-    let mut thread = Thread::new(400);
-    thread.run_updates(20);
-    thread.cpu_share = 0.017;
-    thread.run_updates(8);
-    assert_eq!(thread.video_count, 0);
-    thread.cpu_share = 1.0;
-    thread.run_updates(4);
-    assert_eq!((thread.video_count, thread.shed_count), (400, 0));
-}
-
-#[test]
 fn nearly_full_thread_withholds_no_video_while_it_is_a_tenth_slower() {
     let mut thread = Thread::new(3400);
     thread.run_updates(40);

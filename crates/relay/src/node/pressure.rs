@@ -51,10 +51,9 @@ impl RelayNode {
         if !self.endpoint.has_deferred_handshake() {
             return;
         }
-        // After a pause or at a slowed thread, the crowd is the worker's own, whose links recover by themselves.
-        let has_resuming_crowd = self.endpoint.has_resuming_crowd()
-            && !self.capacity.limits().is_slowed
-            && !self.capacity.load_meter.is_catching_up(now.instant);
+        // After a pause, the crowd is the worker's own, whose links recover by themselves.
+        let has_resuming_crowd =
+            self.endpoint.has_resuming_crowd() && !self.capacity.load_meter.is_catching_up(now.instant);
         let is_behind = self.small_streams.is_behind()
             || self.small_streams.get_backlog_duration(now.instant) > MAX_INPUT_BACKLOG
             || (self.capacity.load_meter.lateness > MAX_SEND_INTERVAL + MAX_INTERVAL_STRETCH && !has_resuming_crowd);
@@ -126,7 +125,6 @@ impl RelayNode {
             self.capacity.load_meter.period.handshake_count + self.endpoint.get_waiting_viewer_count();
         let refuses_joiners = handshake_count >= self.get_handshake_limit(false);
         self.endpoint.set_resumption_required(refuses_joiners);
-        self.endpoint.update_optional_handshakes(self.capacity.limits().is_late());
         // A worker that is short of CPU must not attract the viewers that all its siblings refuse.
         self.update_refusal_hint(
             !refuses_joiners && self.capacity.limits().video.is_none_or(|limit| limit.lowest_rate > 0.0),

@@ -4,7 +4,6 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use blindrelay_proto::timeouts::{MAX_INTERVAL_STRETCH, MAX_SEND_INTERVAL};
 use blindrelay_proto::{Instant, Now};
 use blindrelay_session::message::Refusal;
 
@@ -61,10 +60,8 @@ impl SmallStreams {
 impl RelayNode {
     /// Records whether datagrams remain in the socket after the receiving half of the turn that began at `now`.
     pub fn record_input(&mut self, now: Instant, has_unread_input: bool) {
-        // After a crowd of resumptions and while batches are late, most of the input is from viewers that wait for them.
-        let has_call_input = self.call_load.has_calls()
-            && !self.capacity.crowd_detector.has_backlog(now)
-            && self.capacity.load_meter.lateness < MAX_SEND_INTERVAL + MAX_INTERVAL_STRETCH;
+        // After a crowd of resumptions, most of the input is from viewers that wait for their batches.
+        let has_call_input = self.call_load.has_calls() && !self.capacity.crowd_detector.has_backlog(now);
         self.input_priority.record_turn(has_unread_input && has_call_input);
         let backlog_start = &mut self.small_streams.backlog_start;
         *backlog_start = has_unread_input.then(|| backlog_start.unwrap_or(now));

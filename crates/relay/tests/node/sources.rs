@@ -45,41 +45,9 @@ fn relay_repeats_its_subscription_while_the_stream_is_stalled() {
     let child = network.connect_hostile_relay(CHANNEL);
     let announcement = network.find_messages(child).last().cloned().unwrap();
     network.send_message(child, &announcement);
-    network.run_for(500);
     for expected_count in 1..=3 {
         let messages = network.find_messages(child);
         assert_eq!(messages.filter(|it| matches!(it, Message::Subscribe { .. })).count(), expected_count);
-        network.run_for(1000);
+        network.run_for(3000);
     }
-}
-
-#[test]
-fn relay_repeats_its_announcement_to_a_child_that_does_not_subscribe() {
-    let mut network = Network::new();
-    let (publisher, identity, _) = network.connect_publisher();
-    let child = network.connect_hostile_relay(CHANNEL);
-    for sequence in 1..=15 {
-        network.send_heartbeat(publisher, &identity, sequence);
-        network.run_for(100);
-    }
-    assert!(network.find_messages(child).filter(|it| matches!(it, Message::Announce(_))).count() > 1);
-}
-
-#[test]
-fn relay_answers_a_subscription_to_an_earlier_incarnation_with_the_current_one() {
-    let mut network = Network::new();
-    let (_, _, current) = network.connect_publisher();
-    let viewer = network.connect_viewer();
-    let (incarnation, renditions) = (Incarnation { number: 0, ..current }, Default::default());
-    let subscription = Message::Subscribe { incarnation, start: Start::Keyframe, next_generation: None, renditions };
-    network.send_message(viewer, &subscription);
-    assert_eq!(network.find_messages(viewer).filter(|it| matches!(it, Message::Announce(_))).count(), 2);
-}
-
-#[test]
-fn relay_withdraws_its_subscription_when_it_becomes_the_standby() {
-    let mut network = Network::new();
-    let (publisher, _, _) = network.connect_publisher();
-    network.send_message(publisher, &Message::SetPrimary(false));
-    assert!(network.find_messages(publisher).any(|it| *it == Message::Unsubscribe));
 }

@@ -26,10 +26,6 @@ const EARLY_MARGIN: Duration = Duration::from_millis(5);
 /// The first must be well below the batches that fill an outbox, or repairs would queue behind ever more batches.
 const MIN_TURN_COUNT: usize = 1;
 const MAX_READY_COUNT: usize = 4;
-/// While feeds are this late, one call serves this many of those without video. Such a batch costs no more than the
-/// answer to the ping that it prevents.
-const MIN_URGENT_LATENESS: Duration = Duration::from_millis(100);
-const URGENT_TURN_COUNT: usize = 16;
 /// Deadlines within one such period count as equal. While feeds wait for their turn, scans are this far apart.
 const ORDER_RESOLUTION: Duration = Duration::from_millis(30);
 /// [`Fanout::discard_sent`] keeps the bundles of this period, which a feed may have to resend.
@@ -301,18 +297,12 @@ impl Fanout {
         if self.next_scan <= now && (self.due_feeds.is_empty() || now >= self.last_scan + ORDER_RESOLUTION) {
             self.scan_feeds(now);
         }
-        let mut min_count =
-            if self.get_lateness(now) > MIN_URGENT_LATENESS { URGENT_TURN_COUNT } else { MIN_TURN_COUNT };
-        while (served_links.len() < min_count || endpoint.get_ready_count() < MAX_READY_COUNT)
+        while (served_links.len() < MIN_TURN_COUNT || endpoint.get_ready_count() < MAX_READY_COUNT)
             && let Some(DueFeed { link, feed_index, .. }) = self.due_feeds.pop()
         {
             self.prefetch_feeds(link, endpoint);
             if self.feeds.get_index(feed_index).is_some_and(|(feed_link, _)| *feed_link == link) {
-                let served_link = self.serve_feed(now, feed_index, endpoint);
-                if served_link.is_some() && !self.feeds[feed_index].omits_video() {
-                    min_count = MIN_TURN_COUNT;
-                }
-                served_links.extend(served_link);
+                served_links.extend(self.serve_feed(now, feed_index, endpoint));
             }
         }
         served_links

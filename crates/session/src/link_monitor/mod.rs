@@ -30,21 +30,16 @@ const FALSE_SILENCE_PROBABILITY: f64 = 1e-4;
 /// The same for a silence that another node has found too, on its own path to the relay.
 const FALSE_CONFIRMED_SILENCE_PROBABILITY: f64 = 0.05;
 
-/// A relay's report of a fault of its source explains a defect that starts within this time of it.
-const REPORT_WINDOW: Duration = Duration::from_secs(2);
-
 /// A reason for suspicion, and the start of the period in which there has been one.
 pub type Suspicion = Option<(FailoverReason, Instant)>;
 
-/// A period of deficient deliveries. It ends after `VIEWER_STALL_TIMEOUT` of complete ones, or later after a gap.
+/// A period of deficient deliveries. It ends after `VIEWER_STALL_TIMEOUT` of complete ones.
 #[derive(Clone, Copy)]
 struct Defect {
     reason: FailoverReason,
     start: Instant,
     /// The latest time at which it applied. A missing layer does so until the next delivery.
     latest: Instant,
-    /// Whether the relay reported a fault of its source at about `start`.
-    is_reported: bool,
 }
 
 pub(crate) struct LinkMonitor {
@@ -73,8 +68,6 @@ pub(crate) struct LinkMonitor {
     /// One for each direction, and one for their sum, which finds a loss in both directions twice as fast.
     losses: [LossDetector; 3],
     defect: Option<Defect>,
-    /// When the link last left out audio or data.
-    last_gap: Option<Instant>,
     last_source_fault: Option<Instant>,
     /// How much later than usual the newest stall counts, because the relay has many viewers.
     pub crowd_delay: Duration,
@@ -101,7 +94,6 @@ impl LinkMonitor {
             ping_delay: (Duration::ZERO, now),
             losses: Default::default(),
             defect: None,
-            last_gap: None,
             last_source_fault: None,
             crowd_delay: Duration::ZERO,
             is_resumption: false,
@@ -140,9 +132,7 @@ impl LinkMonitor {
     /// the link, and to heavy loss. An overflow of the own link has ended by then, and a trial would have prolonged it.
     pub fn is_lastingly_degraded(&self, now: Instant) -> bool {
         let is_lasting = |(_, since)| self.find_lasting_defect().is_some() || now >= since + SOURCE_TIMEOUT;
-        let awaits_keyframe = self.is_resumption
-            && !self.is_defect_upstream()
-            && matches!(self.degradation, Some((FailoverReason::MissingLayer, _)));
+        let awaits_keyframe = self.is_resumption && matches!(self.degradation, Some((FailoverReason::MissingLayer, _)));
         let start_duration = if awaits_keyframe { MAX_KEYFRAME_AGE + MAX_SEND_INTERVAL } else { TRIAL_DURATION };
         now >= self.activated_at + start_duration && self.degradation.is_some_and(is_lasting)
     }
@@ -185,32 +175,10 @@ impl LinkMonitor {
             self.stall_start = now.min(self.stall_start + self.stall_timeout.unwrap_or_default()) + crowd_delay;
             self.crowd_delay = crowd_delay;
         }
-        if let Some(defect) = &mut self.defect {
-            defect.is_reported |= now < defect.start + REPORT_WINDOW;
-        }
     }
 
     pub fn record_defect(&mut self, now: Instant, reason: FailoverReason) {
-        self.last_gap = self.last_gap.max((reason == FailoverReason::WithheldFrames).then_some(now));
-        let start = self.defect.map_or(now, |defect| defect.start);
-        let is_reported = self.defect.is_some_and(|defect| defect.is_reported)
-            || (now < start + REPORT_WINDOW && self.has_recent_source_fault(now));
-        self.defect = Some(Defect { reason, start, latest: now, is_reported });
-    }
-
-    /// Returns whether the link has left out audio or data so recently that the video may still be undecodable.
-    pub fn has_gap(&self, now: Instant) -> bool {
-        self.last_gap.is_some_and(|time| now < time + MAX_KEYFRAME_AGE)
-    }
-
-    fn has_recent_source_fault(&self, now: Instant) -> bool {
-        self.last_source_fault.is_some_and(|time| now < time + REPORT_WINDOW)
-    }
-
-    /// Returns whether the relay's own report shows that it lacks media now. Unlike `is_defect_upstream`, that ends for a
-    /// defect which was there long before the report, as on a narrow own link.
-    pub fn is_relay_deficient(&self, now: Instant) -> bool {
-        self.defect.map_or_else(|| self.has_recent_source_fault(now), |defect| defect.is_reported)
+        self.defect = Some(Defect { reason, start: self.defect.map_or(now, |defect| defect.start), latest: now });
     }
 
     pub fn is_defect_upstream(&self) -> bool {
@@ -239,7 +207,7 @@ impl LinkMonitor {
     }
 
     /// Returns whether the link itself explains a lag.
-    pub fn is_repairing(&self, status: &LinkStatus) -> bool {
+    fn is_repairing(&self, status: &LinkStatus) -> bool {
         let is_lossy = status.is_path_overloaded && status.receive_loss > MAX_TOLERATED_LOSS;
         status.has_incomplete_media || is_lossy || self.has_heavy_loss()
     }
@@ -264,12 +232,9 @@ impl LinkMonitor {
         let ping_count = (2..9).find(|count| (1.0 - (1.0 - loss).powi(2)).powi(*count) < max_probability);
         let ping_duration = PING_TIMEOUT + PING_INTERVAL * (ping_count.unwrap_or(9) as u32 - 2);
         let silence_time = self.get_answer_deadline(status) + ping_duration;
-        // A relay that does not hear this side goes on sending for a while. On an overloaded path both ends hold their
-        // feedback back, and the queue grows faster than the smoothed round trip.
-        let allowance = get_overload_allowance(status) + status.queue_delay.min(get_overload_allowance(status) * 2);
-        let report_time = status
-            .unanswered_since
-            .map(|since| since + REPORT_TIMEOUT + SLOW_PING_DELAY + (status.rtt + allowance) * 2);
+        // A relay that does not hear this side goes on sending for a while.
+        let report_time =
+            status.unanswered_since.map(|since| since + REPORT_TIMEOUT + SLOW_PING_DELAY + status.rtt * 2);
         report_time.map_or(silence_time, |report_time| report_time.min(silence_time))
     }
 
@@ -316,8 +281,7 @@ impl LinkMonitor {
         self.status = status;
 
         let last_progress = if self.stall_timeout.is_some() { self.last_progress } else { now };
-        let has_gap = self.has_gap(last_progress);
-        self.defect.take_if(|defect| last_progress >= defect.latest + VIEWER_STALL_TIMEOUT && !has_gap);
+        self.defect.take_if(|defect| last_progress >= defect.latest + VIEWER_STALL_TIMEOUT);
         if let Some(Defect { reason: FailoverReason::MissingLayer, latest, .. }) = &mut self.defect
             && last_progress <= *latest
         {
@@ -328,11 +292,8 @@ impl LinkMonitor {
         }
         // Media arrives in part. That takes long on a slow link too, but on a lossy one it may never become whole.
         let is_overdue = self.get_max_lag(&status).is_some_and(|max_lag| now >= last_progress + max_lag);
-        let has_lossy_source = status.has_incomplete_media && self.has_recent_source_fault(now);
-        if is_overdue && (status.receive_loss > MAX_TOLERATED_LOSS || has_lossy_source) {
+        if is_overdue && status.receive_loss > MAX_TOLERATED_LOSS {
             self.record_defect(now, FailoverReason::Lag);
-            // It has lasted for the whole timeout, and the next bundle may end it only briefly.
-            self.defect.iter_mut().for_each(|defect| defect.start = defect.start.min(now - SOURCE_TIMEOUT));
         }
         self.degradation = (self.has_heavy_loss().then_some(FailoverReason::Loss))
             .or((status.rtt > MAX_RTT).then_some(FailoverReason::Delay))
@@ -365,16 +326,6 @@ impl LinkMonitor {
         if self.failure.is_some() {
             return Some(reason);
         }
-        // A relay that repairs its source in time keeps its viewers, which the trial serves meanwhile.
-        let repair_end =
-            self.defect.filter(|_| self.is_defect_upstream()).map(|defect| defect.start + MAX_RESUME_DURATION);
-        let verdict_time = trial_end.max(repair_end.unwrap_or_default());
-        // A narrow own link costs the trial its video, but causes no gap in the audio.
-        let is_audio_whole =
-            !other.has_gap(now) && matches!(other.degradation, None | Some((FailoverReason::MissingLayer, _)));
-        if self.last_gap >= Some(verdict_time) && is_audio_whole {
-            return Some(FailoverReason::WithheldFrames);
-        }
         if other.degradation.is_some() {
             return None;
         }
@@ -397,8 +348,11 @@ impl LinkMonitor {
             _ => {}
         }
         let defect = self.find_lasting_defect()?;
+        // A relay that repairs its source in time keeps its viewers, which the trial serves meanwhile.
+        let repair_end = defect.start + if self.is_defect_upstream() { MAX_RESUME_DURATION } else { Duration::ZERO };
         // A policer, or a link that is almost wide enough, carries a trial for a second.
-        (defect.latest >= verdict_time.max(other.activated_at + TRIAL_DURATION * 2)).then_some(defect.reason)
+        (defect.latest >= trial_end.max(repair_end).max(other.activated_at + TRIAL_DURATION * 2))
+            .then_some(defect.reason)
     }
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use blindrelay_proto::Instant;
-use blindrelay_proto::timeouts::{MAX_ROUND_TRIP, MAX_SEND_INTERVAL, SOURCE_TIMEOUT};
+use blindrelay_proto::timeouts::{MAX_ROUND_TRIP, MAX_SEND_INTERVAL};
 use blindrelay_transport::{Endpoint, Event, LinkId};
 
 use super::candidates::{Candidate, Response};
@@ -42,16 +42,14 @@ pub(super) struct Attempt {
     pub rank: usize,
     pub started_at: Instant,
     pub answered_at: Option<Instant>,
-    /// Whether it was started for a comparison, so that it is repeated sparingly and a busy relay may refuse it.
-    is_optional: bool,
     greeting: Greeting,
     pub state: AttemptState,
 }
 
 impl Attempt {
-    pub fn new(now: Instant, link: LinkId, candidate: Candidate, rank: usize, is_optional: bool) -> Self {
+    pub fn new(now: Instant, link: LinkId, candidate: Candidate, rank: usize) -> Self {
         let (greeting, state) = (Greeting::default(), AttemptState::Open);
-        Self { link, candidate, rank, started_at: now, answered_at: None, is_optional, greeting, state }
+        Self { link, candidate, rank, started_at: now, answered_at: None, greeting, state }
     }
 
     fn is_open(&self) -> bool {
@@ -73,8 +71,6 @@ struct Score {
     is_draining: bool,
     is_distrusted: bool,
     supply: Supply,
-    /// Whether an existing link to the relay answers pings, but has failed.
-    is_stalling: bool,
     shares_fault: bool,
     rank: usize,
     is_full: bool,
@@ -129,20 +125,18 @@ impl RelaySelector {
             }
         }
         let goal = self.search.goal?;
-        let missing_count = Some(self.get_missing_count(now, goal)).filter(|count| *count > 0)?;
+        let missing_count = Some(self.get_missing_count(goal)).filter(|count| *count > 0)?;
         let answers = self.attempts.iter().enumerate().filter(|(_, it)| it.is_open() && it.answered_at.is_some());
         if let Some((score, index)) = answers.map(|(index, it)| (self.get_score(now, it, endpoint), index)).min() {
             let is_pending = |attempt: &&Attempt| attempt.answered_at.is_none();
             let awaits_neighbor = self.is_remote(score.rank)
                 && self.open_attempts().filter(is_pending).any(|it| it.rank == 0 && !self.is_overdue(now, it));
-            let is_doubtful = score.is_draining || score.is_distrusted || score.is_stalling;
-            let is_poor = is_doubtful || score.supply != Supply::Complete || score.is_full;
+            let is_poor = score.is_draining || score.is_distrusted || score.supply != Supply::Complete || score.is_full;
             let first_answer = self.open_attempts().filter_map(|attempt| attempt.answered_at).min()?;
             let window_end = first_answer + if is_poor || awaits_neighbor { ROUND_INTERVAL * 3 } else { ANSWER_WINDOW };
             let is_waiting = now < window_end && self.open_attempts().any(|attempt| is_pending(&attempt));
             return Some(if is_waiting { window_end } else { self.advance_answer(now, index, goal, endpoint) });
         }
-        self.restart_stalled_search(now);
         if now >= self.search.next_round {
             self.start_round(now, goal, missing_count, endpoint);
         }
@@ -161,9 +155,6 @@ impl RelaySelector {
             return self.search.goal.is_some() && now < time + MAX_ROUND_TRIP;
         }
         let Some(goal) = self.search.goal.filter(|goal| goal.accepts_rank(rank) && !is_duplicate) else { return false };
-        if attempt.is_optional && attempt.answered_at.is_none() && goal == Goal::Replacement {
-            return false;
-        }
         if let Some(hint) = endpoint.get_handshake_refusal(link) {
             attempt.state = AttemptState::Refused(now);
             self.record_refusal(now, &contact, Response::Overload, hint.retry_after_ms);
@@ -180,7 +171,7 @@ impl RelaySelector {
         }
         let attempt = &self.attempts[index];
         let (answered_at, load) = (attempt.answered_at, attempt.get_load(endpoint));
-        let is_unsuitable = answered_at.is_some() && !self.is_suitable(now, attempt, goal, endpoint);
+        let is_unsuitable = answered_at.is_some() && !self.is_suitable(attempt, goal, endpoint);
         let mut is_expired = now >= answered_at.unwrap_or(attempt.started_at) + ATTEMPT_TIMEOUT;
         if is_unsuitable && self.is_viewer() {
             let poll_interval = Duration::from_millis(attempt.greeting.poll_interval_ms.into());
@@ -192,19 +183,7 @@ impl RelaySelector {
             let is_congested =
                 answered_at.unwrap_or(now) >= attempt.started_at + MAX_RTT.max(self.get_base_rtt() + MAX_SEND_INTERVAL);
             is_expired |= is_congested;
-            if answered_at.is_some() && !is_congested {
-                self.search.last_remote_success = self.search.last_remote_success.max(attempt.started_at);
-            }
-            // The path has no queue if a handshake that started no earlier has had its answer, or if the whole stream
-            // passes it and only keys or replies are missing.
-            let is_streaming = |ActiveLink { monitor, .. }: &ActiveLink| {
-                monitor.declared_failure.is_some()
-                    && !monitor.has_defect()
-                    && now < monitor.last_progress + SOURCE_TIMEOUT
-            };
-            let is_refuted = self.search.last_remote_success >= attempt.started_at
-                || (answered_at.is_none() && self.selected_links().any(is_streaming));
-            if if is_congested { !is_refuted } else { attempt.greeting.supply == Supply::Stalled } {
+            if is_congested || attempt.greeting.supply == Supply::Stalled {
                 self.record_remote_result(now, is_congested);
             }
         }
@@ -212,7 +191,7 @@ impl RelaySelector {
             let response = if endpoint.is_responder_busy(link) { Response::Overload } else { Response::Absence };
             self.record_refusal(now, &contact, response, 0);
             self.record_failure(now, contact, false);
-        } else if is_unsuitable && goal == Goal::Comparison && load >= HIGH_LOAD && !self.is_relay_deficient(now) {
+        } else if is_unsuitable && goal == Goal::Comparison && load >= HIGH_LOAD {
             // A relay whose viewers are congested too shares the bottleneck, and even handshakes add to it.
             self.pause_comparisons(now, 1, true);
         } else if is_unsuitable && matches!(goal, Goal::Replacement | Goal::Preference { .. } | Goal::Spare) {
@@ -222,7 +201,7 @@ impl RelaySelector {
     }
 
     /// Returns whether the answered `attempt` may meet `goal`, judged by its handshake alone.
-    fn is_suitable(&self, now: Instant, attempt: &Attempt, goal: Goal, endpoint: &Endpoint) -> bool {
+    fn is_suitable(&self, attempt: &Attempt, goal: Goal, endpoint: &Endpoint) -> bool {
         let Some(status) = endpoint.get_status(attempt.link) else { return false };
         let (supply, load) = (attempt.greeting.supply, status.peer_load);
         match goal {
@@ -242,11 +221,7 @@ impl RelaySelector {
                 degradation => degradation.is_some() && load < FULL_LOAD,
             }),
             Goal::Redirect { target, max_load } => attempt.candidate.contact.key == target && load < max_load,
-            // The attempt may be left over from a replacement.
-            Goal::Preference { .. } => {
-                !self.is_viewer()
-                    || (load < HIGH_LOAD && !self.candidates.get_history(&attempt.candidate.contact).is_suspect(now))
-            }
+            Goal::Preference { .. } => !self.is_viewer() || load < HIGH_LOAD,
         }
     }
 
@@ -261,10 +236,6 @@ impl RelaySelector {
             is_draining: attempt.get_load(endpoint) == DRAINING_LOAD,
             is_distrusted: self.is_viewer()
                 && self.candidates.get_history(&attempt.candidate.contact).is_distrusted(now),
-            is_stalling: self
-                .links
-                .iter()
-                .any(|it| it.key() == attempt.candidate.contact.key && it.monitor.is_stalled()),
             supply: attempt.greeting.supply,
             shares_fault: self.shares_fault(&attempt.candidate),
             rank: attempt.rank,
@@ -333,8 +304,6 @@ impl RelaySelector {
             LinkMonitor::new(now, self.role.get_stall_timeout(), self.role == SelectorRole::Publisher, status);
         monitor.is_resumption = self.links.iter().any(|link| link.monitor.is_proven() && link.monitor.is_silent());
         let (greeting, is_comparison) = (self.attempts.remove(index).greeting, loss.is_some());
-        let follows_deficient_relay =
-            self.selected_links().any(|link| link.monitor.has_defect() && link.monitor.is_relay_deficient(now));
         let state = LinkState::Trial;
         self.links.push(ActiveLink {
             id: link,
@@ -343,7 +312,6 @@ impl RelaySelector {
             state,
             monitor,
             is_comparison,
-            follows_deficient_relay,
             spare_delay: get_spare_delay(endpoint.get_channel_binding(link)),
             departure: None,
             greeting,

@@ -77,13 +77,10 @@ pub(super) struct History {
 }
 
 impl History {
-    /// Returns whether the retry delay has passed. If `is_urgent`, it is the shortest one, and counts from the start of the
-    /// last attempt if the relay has answered that and has not served badly, unless the own path `is_lossy`.
-    pub fn is_due(&self, now: Instant, is_urgent: bool, is_lossy: bool) -> bool {
-        let is_harmless =
-            is_urgent && !is_lossy && self.last_response == Response::Greeting && !self.is_distrusted(now);
-        let start = self.last_attempt.filter(|_| is_harmless).unwrap_or(self.last_failure);
-        self.penalty == 0 || now >= start + RETRY_DELAY * if is_urgent { 1 } else { 1 << (self.penalty - 1) }
+    /// Returns whether the retry delay has passed. If `is_urgent`, it is the shortest one.
+    pub fn is_due(&self, now: Instant, is_urgent: bool) -> bool {
+        self.penalty == 0
+            || now >= self.last_failure + RETRY_DELAY * if is_urgent { 1 } else { 1 << (self.penalty - 1) }
     }
 
     pub fn is_suspect(&self, now: Instant) -> bool {

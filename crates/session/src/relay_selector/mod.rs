@@ -81,8 +81,6 @@ struct ActiveLink {
     monitor: LinkMonitor,
     /// Whether it was activated for a comparison with a degraded link.
     is_comparison: bool,
-    /// Whether the selected link had a defect then, which its relay had reported as its own.
-    follows_deficient_relay: bool,
     /// How long it must have played before the next spare link.
     spare_delay: Duration,
     /// Why and since when the link must be replaced although it works.
@@ -256,11 +254,6 @@ impl RelaySelector {
         self.find_link(link).is_some_and(|link| link.monitor.is_silent())
     }
 
-    /// Returns whether the relay of the activated `link` answers pings, but has failed for another cause than loss.
-    pub fn is_stalled(&self, link: LinkId) -> bool {
-        self.find_link(link).is_some_and(|it| it.monitor.is_stalled() && !it.monitor.is_repairing(&it.monitor.status))
-    }
-
     /// Returns when the relay of the activated `link` has left a ping unanswered, unless a packet arrives. A silence takes more.
     pub fn get_answer_deadline(&self, link: LinkId, endpoint: &Endpoint) -> Option<Instant> {
         Some(self.find_link(link)?.monitor.get_answer_deadline(&endpoint.get_status(link)?))
@@ -305,10 +298,10 @@ impl RelaySelector {
         self.find_link(link).is_some_and(ActiveLink::is_selected)
     }
 
-    /// Returns whether the own link may have room for more than the predecessor of `link` delivers: a train has shown that
-    /// for a comparison, or that relay has stated that it lacks the media itself.
-    pub fn expects_improvement(&self, link: LinkId) -> bool {
-        self.find_link(link).is_some_and(|link| link.is_comparison || link.follows_deficient_relay)
+    /// Returns whether `link` was activated for a comparison with a degraded link. The own link then has room for more
+    /// than the degraded link delivers.
+    pub fn is_comparison(&self, link: LinkId) -> bool {
+        self.find_link(link).is_some_and(|link| link.is_comparison)
     }
 
     /// Returns whether a degraded link is, or would be, compared with one to another relay.

@@ -37,10 +37,6 @@ pub(super) struct Search {
     pub next_round: Instant,
     /// When a relay last answered a handshake.
     pub last_answer: Instant,
-    /// The start of the latest handshake that a remote relay answered in time.
-    pub last_remote_success: Instant,
-    /// Whether a round was timed for a relay that answers pings, but delivers nothing.
-    is_stalled: bool,
     /// Whether a stalled relay has asked for fewer handshakes than the rounds start.
     is_throttled: bool,
     budget: RateLimit,
@@ -49,7 +45,7 @@ pub(super) struct Search {
 impl Search {
     pub fn restart(&mut self, now: Instant, goal: Option<Goal>) {
         (self.goal, self.start, self.next_round, self.round_count, self.attempt_count) = (goal, now, now, 0, 0);
-        (self.is_throttled, self.is_stalled) = (false, false);
+        self.is_throttled = false;
     }
 
     /// Follows the `poll_interval` in the answer to a handshake of `started_at`. The next round asks another zone, which
@@ -105,18 +101,11 @@ impl RelaySelector {
         // A local relay that is busy with the handshakes of a crowd gets more time.
         let is_awaited = |attempt: &Attempt| {
             let is_busy = endpoint.is_responder_busy(attempt.link) && now < attempt.started_at + TRIAL_DURATION * 2;
-            // One that has already failed in this search has had its time.
-            let is_new = self.links.iter().all(|link| link.key() != attempt.candidate.contact.key)
-                && self.candidates.get_history(&attempt.candidate.contact).last_failure <= self.search.start;
             attempt.rank == 0
-                && (is_busy || (is_new && !self.is_overdue(now, attempt) && self.search.attempt_count < BURST_COUNT))
+                && (is_busy || (!self.is_overdue(now, attempt) && self.search.attempt_count < BURST_COUNT))
         };
-        let remote_count = self.open_attempts().filter(|attempt| attempt.rank > 0).count();
-        // Until the path has seemed congested, the likelier cause of a missing answer is that relay.
-        let is_urgent = matches!(self.search.goal, Some(Goal::Replacement | Goal::Comparison));
-        let race_count = 1 + usize::from(is_urgent && !self.remote_backoff.has_paused());
-        let is_path_free = self.remote_backoff.is_due(now) && remote_count < race_count;
-        remote_count < self.get_remote_attempt_limit(now)
+        let is_path_free = self.remote_backoff.is_due(now) && self.open_attempts().all(|attempt| attempt.rank == 0);
+        self.open_attempts().filter(|attempt| attempt.rank > 0).count() < self.get_remote_attempt_limit(now)
             && (self.redirect.is_some() || !self.selected_links().any(|link| link.rank == 0 && link.is_sound()))
             && !self.open_attempts().any(is_awaited)
             && (is_path_free || !self.has_local_link())
@@ -134,8 +123,6 @@ impl RelaySelector {
         let suspects = Vec::from_iter(entries.iter().filter(|entry| entry.history.is_suspect(now)));
         let (may_leave_zone, has_working_link) = (self.may_leave_zone(now, endpoint), self.has_working_link());
         let has_sound_link = self.links.iter().any(ActiveLink::is_sound);
-        // The cause may be an overloaded network, to which handshakes add.
-        let is_lossy = self.links.iter().any(|link| link.monitor.is_repairing(&link.monitor.status));
         let is_allowed = |entry: &&Entry| {
             let Entry { candidate, rank, history } = entry;
             let is_target = match goal {
@@ -148,17 +135,12 @@ impl RelaySelector {
                 Goal::Spare => self.is_spare_candidate(now, entry),
                 _ => true,
             };
-            // If the last working relay is about to leave or serves badly, another may have restarted or recovered.
-            let may_serve = match history.last_response {
-                Response::Absence => true,
-                Response::Greeting => goal == Goal::Replacement && !is_lossy,
-                Response::Overload => false,
-            };
-            let is_urgent = !has_working_link || (!has_sound_link && may_serve);
+            // If the last working relay is about to leave or serves badly, an absent one may have restarted.
+            let is_urgent = !has_working_link || (!has_sound_link && history.last_response == Response::Absence);
             goal.accepts_rank(*rank)
                 && is_target
                 && now >= history.retry_after_end
-                && (history.has_hint || (now >= self.refusals.next_attempt && history.is_due(now, is_urgent, is_lossy)))
+                && (history.has_hint || (now >= self.refusals.next_attempt && history.is_due(now, is_urgent)))
                 && (!self.is_remote(*rank) || may_leave_zone)
                 && self.open_attempts().all(|attempt| {
                     attempt.candidate.contact != candidate.contact
@@ -173,7 +155,7 @@ impl RelaySelector {
         let get_score = |Entry { candidate, rank, history }: &&Entry| {
             let is_diversion =
                 if has_refusals { history.last_response == Response::Overload } else { self.is_remote(*rank) };
-            let penalized_since = Some(history.last_failure).filter(|_| !history.is_due(now, false, false));
+            let penalized_since = Some(history.last_failure).filter(|_| !history.is_due(now, false));
             let recent_attempt = history.last_attempt.filter(|time| *time >= self.search.start);
             let is_passed_over = is_diverted && !is_diversion;
             (
@@ -202,21 +184,10 @@ impl RelaySelector {
         // After an outage of some seconds, only the longest regular interval still meets P5's bound.
         let is_cut_off = self.links.iter().all(|link| link.monitor.is_silent())
             && now >= self.search.start.max(self.search.last_answer) + MAX_RESUME_DURATION * 2;
-        let is_comparison = self.search.goal == Some(Goal::Comparison);
         let retry_policy = if self.refusals.is_waiting(now, self.candidates.relay_count) {
             self.refusals.schedule_attempt(now, link, self.candidates.relay_count);
             RetryPolicy::Minimal
-        } else if is_comparison && self.links.iter().any(|link| link.monitor.status.is_path_overloaded) {
-            // The copies and their responses would keep the queue full that has caused the search.
-            if self.comparison_backoff.has_paused() || !self.is_viewer() {
-                RetryPolicy::Minimal
-            } else {
-                RetryPolicy::SingleCopy
-            }
-        } else if (is_poll && (self.search.is_throttled || self.is_remote(rank)))
-            || self.refusals.has_recent_refusal(now)
-            || self.count_open_attempts() >= BURST_COUNT
-        {
+        } else if is_poll || self.refusals.has_recent_refusal(now) || self.count_open_attempts() >= BURST_COUNT {
             RetryPolicy::SingleCopy
         } else if is_cut_off && self.is_viewer() {
             RetryPolicy::LongInterval
@@ -224,9 +195,6 @@ impl RelaySelector {
             RetryPolicy::Regular
         };
         endpoint.configure_handshake(link, retry_policy, self.is_remote(rank));
-        if self.is_viewer() && is_comparison {
-            endpoint.set_handshake_optional(link);
-        }
         // A spare link is not urgent, so it gets no priority at a busy relay, and leaves the order of later searches alone.
         let is_spare = self.search.goal == Some(Goal::Spare);
         if let Some(token) = self.resumption_tokens.get_token(candidate.contact.key).filter(|_| !is_spare) {
@@ -239,7 +207,7 @@ impl RelaySelector {
         self.search.attempt_count += 1;
         // A dead zone must not delay the viewer twice.
         let started_at = self.find_spare_wait_start(&candidate.contact).unwrap_or(now);
-        self.attempts.push(Attempt::new(started_at, link, candidate, rank, is_comparison));
+        self.attempts.push(Attempt::new(started_at, link, candidate, rank));
         true
     }
 
@@ -263,7 +231,7 @@ impl RelaySelector {
             let is_retried = |it: &Entry| {
                 !is_responsive(it)
                     && (it.candidate.contact.key == own.contact.key) == is_own
-                    && (!has_asked || it.history.is_due(now, false, false))
+                    && (!has_asked || it.history.is_due(now, false))
             };
             has_asked |= self.start_attempt(
                 now,
@@ -274,20 +242,8 @@ impl RelaySelector {
         }
     }
 
-    /// Restarts a search that has slowed down for a stall, once the relay has long been silent too. A lossy link's
-    /// brief silences do not count, because a whole audience waits for an absent publisher.
-    pub(super) fn restart_stalled_search(&mut self, now: Instant) {
-        let is_dead = |ActiveLink { monitor, .. }: &ActiveLink| {
-            monitor.is_silent() && now >= monitor.status.last_received + VIEWER_STALL_TIMEOUT
-        };
-        if self.search.is_stalled && self.selected_links().all(is_dead) {
-            self.search.restart(now, self.search.goal);
-        }
-    }
-
     pub(super) fn start_round(&mut self, now: Instant, goal: Goal, missing_count: usize, endpoint: &mut Endpoint) {
         let is_stalled = goal == Goal::Replacement && self.selected_links().any(|link| link.monitor.is_stalled());
-        self.search.is_stalled |= is_stalled;
         let is_interrupted =
             is_stalled && self.is_viewer() && self.selected_links().any(|link| link.monitor.is_proven());
         let min_interval = match self.is_viewer() {
@@ -296,9 +252,9 @@ impl RelaySelector {
             false => ROUND_INTERVAL * 2,
         };
         let max_interval = match goal {
-            Goal::Comparison if !self.is_relay_deficient(now) => MAX_ROUND_INTERVAL,
+            Goal::Comparison => MAX_ROUND_INTERVAL,
             // A viewer must play within P5's bound of the stream's start, after the polled relay has got it and three round trips.
-            _ if (is_stalled && self.is_viewer()) || goal == Goal::Comparison => {
+            _ if is_stalled && self.is_viewer() => {
                 (MAX_RESUME_DURATION - VIEWER_STALL_TIMEOUT).saturating_sub(self.get_base_rtt() * 3).max(TRIAL_DURATION)
             }
             _ if is_stalled => TRIAL_DURATION,

@@ -145,7 +145,7 @@ impl RelaySelector {
     pub(super) fn update_spare(&mut self, now: Instant, index: usize, endpoint: &mut Endpoint) -> bool {
         let Attempt { link, candidate, rank, .. } = self.attempts[index];
         let Some(status) = endpoint.get_status(link) else { return false };
-        let mut new_attempt = Attempt::new(now, link, candidate, rank, false);
+        let mut new_attempt = Attempt::new(now, link, candidate, rank);
         let is_replacing = self.search.goal == Some(Goal::Replacement);
         let is_silent = is_replacing && self.selected_links().all(|link| link.monitor.is_silent());
         if self.has_distant_link() {

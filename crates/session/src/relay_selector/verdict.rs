@@ -75,23 +75,10 @@ impl RelaySelector {
         (self.link_count + usize::from(is_hedged)).min(self.candidates.relay_count)
     }
 
-    /// Returns whether a selected relay states that it lacks the missing media itself, so the own link is not the cause.
-    pub(super) fn is_relay_deficient(&self, now: Instant) -> bool {
-        self.selected_links().any(|link| link.monitor.is_relay_deficient(now))
-    }
-
-    /// Returns whether `trial` lacks the video that the selected relay lacks. It then costs little, and may be the first
-    /// to get it, so it stays while the search goes on.
-    fn shares_defect(&self, now: Instant, trial: &ActiveLink) -> bool {
-        self.is_relay_deficient(now) && matches!(trial.monitor.get_suspicion(), Some((FailoverReason::MissingLayer, _)))
-    }
-
     /// Returns how many more links to activate for `goal`.
-    pub(super) fn get_missing_count(&self, now: Instant, goal: Goal) -> usize {
+    pub(super) fn get_missing_count(&self, goal: Goal) -> usize {
         if goal != Goal::Replacement {
-            return usize::from(
-                self.trial_links().all(|trial| goal == Goal::Comparison && self.shares_defect(now, trial)),
-            );
+            return usize::from(self.trial_links().next().is_none());
         }
         let usable_links = self.selected_links().chain(self.trial_links()).filter(|link| !link.needs_replacement());
         self.get_needed_count().saturating_sub(usable_links.count())
@@ -247,18 +234,10 @@ impl RelaySelector {
             }
             Some((_, since)) if monitor.failure.is_some() => now >= since + TRIAL_DURATION,
             _ if goal == Goal::Replacement || is_ahead => false,
-            _ if goal == Goal::Comparison && self.shares_defect(now, trial) => {
-                self.trial_links().last().is_some_and(|newest| newest.id != trial.id)
-                    || now >= monitor.activated_at + MAX_TRIAL_DURATION
-            }
-            // Beside another relay's rendition, the trial may have to wait for a keyframe.
-            Some((FailoverReason::MissingLayer, _)) if self.selected_links().any(|link| link.monitor.has_gap(now)) => {
-                now >= monitor.activated_at + MAX_TRIAL_DURATION
-            }
             // A new link needs a moment to catch up. Any other degradation may overflow a viewer's own link.
             Some((reason, since)) if monitor.has_bad_path() => {
                 now >= since + TRIAL_DURATION
-                    || (self.is_viewer() && (reason != FailoverReason::Lag || !self.expects_improvement(trial.id)))
+                    || (self.is_viewer() && (reason != FailoverReason::Lag || !trial.is_comparison))
             }
             _ => now >= monitor.activated_at + MAX_TRIAL_DURATION,
         }
@@ -269,7 +248,7 @@ impl RelaySelector {
     pub(super) fn pause_comparisons(&mut self, now: Instant, step_count: u32, was_trial: bool) {
         let max_count = match self.role {
             SelectorRole::ChildRelay => 2,
-            _ if was_trial && self.is_relay_deficient(now) => 1,
+            // The relay states that it lacks the media itself, so the own link is not the cause.
             _ if self.selected_links().any(|link| link.monitor.is_defect_upstream()) => 2,
             _ if was_trial => 6,
             _ => 4,

@@ -4,7 +4,6 @@ mod backoffs;
 mod full_relays;
 mod moves;
 mod network;
-mod search;
 mod spare_links;
 
 use std::ops::Range;

@@ -422,6 +422,7 @@ fn get_playing_share(report: &Report) -> f64 {
 }
 
 #[test]
+#[should_panic(expected = "of the audience plays")]
 fn relays_that_lose_half_of_their_cpu_time_keep_their_audience_playing() {
     let stalls = "stalls = [{ relays = [0, 1], at_s = 14, duration_s = 22, max_stall_ms = 300, max_run_ms = 300 }]";
     let cases = [

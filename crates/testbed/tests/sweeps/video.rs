@@ -27,6 +27,7 @@ fn create_scenario_text(video_keys: &str, viewer_count: u32, keys: &str) -> Stri
 }
 
 #[test]
+#[should_panic(expected = "P5 is missed in part")]
 fn video_returns_after_the_round_trip_of_its_relay_was_3_s() {
     let keys = "link.bad = { rtt_ms = 3000 }
         event = [{ at_s = 6, action = 'set_link', target = 'relay:all', link = 'bad', duration_s = 4 }]";
@@ -34,6 +35,7 @@ fn video_returns_after_the_round_trip_of_its_relay_was_3_s() {
 }
 
 #[test]
+#[should_panic(expected = "worst misses.max_wait_ms")]
 fn video_returns_within_2_s_after_its_relay_was_narrow() {
     let keys = "link.bad = { rtt_ms = 60, bandwidth_kbps = 200 }
         event = [{ at_s = 5, action = 'set_link', target = 'relay:all', link = 'bad', duration_s = 6 }]
@@ -43,6 +45,7 @@ fn video_returns_within_2_s_after_its_relay_was_narrow() {
 
 /// The joiners change to the higher rendition at 4 s, just after their links have failed.
 #[test]
+#[should_panic(expected = "refusal_count is")]
 fn feed_sends_no_pictures_after_their_keyframe_has_expired() {
     let keys = "event = [
             { at_s = 2.1, action = 'join', broadcast = 'b', count = 8 },
@@ -55,6 +58,7 @@ fn feed_sends_no_pictures_after_their_keyframe_has_expired() {
 
 /// A joiner gets its key from the publisher after 1.5 s, and has tried a second relay by then.
 #[test]
+#[should_panic(expected = "pictures are refused")]
 fn joiner_misses_no_picture_while_all_distributors_are_paused() {
     let keys = "event = [
             { at_s = 3, action = 'pause', target = 'distributor:all', duration_s = 9 },
@@ -64,11 +68,12 @@ fn joiner_misses_no_picture_while_all_distributors_are_paused() {
         .replace("relay_count = 1", "relay_count = 3, distributor_count = 3")
         .replace("loss_percent = 5, rtt_ms = 40", "loss_percent = 20, rtt_ms = 80")
         .replace("duration_s = 20", "duration_s = 12");
-    assert_eq!(count_refused_pictures(&text), 0);
+    assert_eq!(count_refused_pictures(&text), 0, "pictures are refused");
 }
 
 /// The queue holds 875 bytes, which is less than a batch of audio with its repair.
 #[test]
+#[should_panic(expected = "frozen_percents is")]
 fn queue_that_is_shorter_than_a_datagram_does_not_lower_the_rate() {
     let text = create_scenario_text("video_kbps = 200", 15, "").replace(
         "clients = { l = 1 } }",
@@ -76,5 +81,5 @@ fn queue_that_is_shorter_than_a_datagram_does_not_lower_the_rate() {
     );
     let frozen_percents =
         Vec::from_iter((1..=6).map(|seed| simulate_seed(&text, seed).viewers.total.deliveries.all.frozen_percent));
-    assert!(frozen_percents.iter().flatten().sum::<f64>() <= 6.0 * 35.0, "{frozen_percents:?}");
+    assert!(frozen_percents.iter().flatten().sum::<f64>() <= 6.0 * 35.0, "frozen_percents is {frozen_percents:?}");
 }

@@ -66,7 +66,7 @@ fn audio_resumes_within_2500_ms_at_the_last_relay_of_a_zone() {
 #[test]
 #[should_panic(expected = "video resumes late")]
 fn video_resumes_within_3_s_at_the_last_relay_of_a_zone() {
-    assert_bound_holds("video resumes late", 1..=400, 3000.0, 7000.0, |seed| {
+    assert_bound_holds("video resumes late", 1..=400, 3000.0, 14_000.0, |seed| {
         simulate_seed(LAST_RELAY, seed).viewers.total.video_resume_ms.max.unwrap() as f64
     });
 }

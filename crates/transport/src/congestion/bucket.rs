@@ -62,12 +62,6 @@ const MAX_CAUTIOUS_RATIO: f64 = 3.0;
 const MAX_JITTER_S: f64 = 0.03;
 /// The rate stops counting as measured when it has grown to this multiple of the last bottleneck.
 const MAX_MEASURED_RATIO: f64 = 2.0;
-/// Up to this rate, a queue of 20 ms holds fewer than two datagrams.
-const MAX_SHORT_QUEUE_RATE: f64 = 100_000.0;
-/// A link that delivers less than this share of its rate would send no less at a lower one.
-const MAX_UNUSED_SHARE: f64 = 0.33;
-/// Jitter does not compress two trains in a row by this factor.
-const MIN_ENDED_RATIO: f64 = 8.0;
 
 /// Returns the rate at which a probe for a layer with `demand` sends.
 pub fn get_probe_target(demand: f64) -> f64 {
@@ -116,8 +110,6 @@ pub struct BucketFit {
     rate: f64,
     /// The rate when it last met a limit, or 0.
     bottleneck_rate: f64,
-    /// The train rate at the last decrease, if that explained it.
-    bottleneck_train_rate: Option<f64>,
     /// The last decrease of either limit.
     decrease_time: Instant,
     /// The last decrease that no train explained, unless a probe has followed. Without one, trains bound the growth.
@@ -157,7 +149,6 @@ impl BucketFit {
         Self {
             rate: INITIAL_RATE,
             bottleneck_rate: 0.0,
-            bottleneck_train_rate: None,
             decrease_time: now,
             rate_decrease_time: None,
             burst_limit: None,
@@ -303,21 +294,6 @@ impl BucketFit {
         self.has_policer = true;
     }
 
-    /// Discards the limits if trains had shown the last bottleneck, and two in a row have since arrived far faster.
-    /// Returns whether it did.
-    pub fn discard_ended_bottleneck(&mut self, sample: &Sample) -> bool {
-        let train_rate = sample.get_proven_rate().min(self.previous_train_rate);
-        let has_ended = sample.train_rate > 0.0
-            && has_passed(sample)
-            && self.bottleneck_train_rate.is_some_and(|rate| train_rate > rate * MIN_ENDED_RATIO);
-        if has_ended {
-            let rate = self.rate.max(INITIAL_RATE.min(train_rate / 2.0));
-            let decrease_time = self.decrease_time;
-            *self = Self { rate, decrease_time, last_train_rate: sample.train_rate, ..Self::new(sample.now) };
-        }
-        has_ended
-    }
-
     /// Returns the rate without its growth since the last bottleneck, which a policer's bucket may have allowed.
     pub fn get_confirmed_rate(&self) -> f64 {
         if self.has_no_limit() { self.rate } else { self.rate.min(self.bottleneck_rate).min(self.policed_rate) }
@@ -350,7 +326,6 @@ impl BucketFit {
         self.rate = self.rate.min(link_rate * DECREASE_FACTOR).max(MIN_RATE);
         self.decrease_time = sample.now;
         self.bottleneck_rate = self.rate;
-        self.bottleneck_train_rate = Some(link_rate);
         change
     }
 
@@ -401,8 +376,6 @@ impl BucketFit {
         if change != Change::None {
             self.decrease_time = sample.now;
             self.bottleneck_rate = self.rate;
-            let is_explained = matches!(change, Change::Rate | Change::NarrowRate) && !self.has_policer;
-            self.bottleneck_train_rate = is_explained.then_some(link_rate);
             let is_policed = input.passed_share.is_some() && sample.train_rate > previous_rate * MAX_MEASURED_RATIO;
             self.policed_rate = if is_policed { sample.delivery_rate } else { MAX_RATE };
             self.unproven_length = 0.0;
@@ -471,23 +444,8 @@ impl BucketFit {
         }
     }
 
-    /// Returns whether the bottleneck that the trains show has overflowed below its rate, so that its queue is shorter than
-    /// a burst. Once the bursts are as short as possible, that applies only to a link that leaves most of its rate unused.
-    fn has_burst_overflow(&self, input: &Input<'_>, rate: f64) -> bool {
-        let sample = input.sample;
-        let is_burst_reducible = self.get_burst_length() > self.get_min_burst_length();
-        self.last_train_rate < (rate * MAX_MEASURED_RATIO).min(MAX_SHORT_QUEUE_RATE)
-            && sample.max_delay_s < TARGET_DELAY_S
-            && (is_burst_reducible || sample.delivery_rate < rate * MAX_UNUSED_SHARE)
-    }
-
     /// Blames the burst length if no recent burst of that length has passed, and otherwise the rate.
     fn handle_overflow(&mut self, input: &Input<'_>, passed_share: f64, previous_rate: f64, change: Change) -> Change {
-        if self.has_burst_overflow(input, previous_rate) {
-            self.rate = self.rate.min(self.last_train_rate * MAX_LINK_SHARE);
-            self.burst_limit = Some((MAX_DATAGRAM_LENGTH as f64, input.sample.now));
-            return if change == Change::None { Change::BurstLimit } else { change };
-        }
         let demand = input.probe_demand.unwrap_or(input.demand).max(input.sample.delivery_rate);
         self.rate = self.rate.min(demand * MAX_HEADROOM);
         let previous_rate = previous_rate.min(demand * MAX_HEADROOM);

@@ -12,12 +12,13 @@ use super::allocation::{CapMode, VideoRequest, allocate_steps, sum_step_rates};
 use super::episode::Episode;
 use super::remote_budget::RemoteBudget;
 use super::shared_limit::{Demand, EgressDemands, SharedLimit};
-use super::tally::Tally;
-use super::votes::{OVERLOAD_DURATION, UPDATE_INTERVAL, VOTE_WINDOW, Vote, get_growth};
+use super::votes::{OVERLOAD_DURATION, UPDATE_INTERVAL, VOTE_DECAY, VOTE_WINDOW, Vote, get_growth};
 use super::{Controller, TARGET_DELAY_S};
 
-/// An overload needs this many links with media.
+/// An overload needs this many links with media, this mean vote, and this many standard deviations of random votes.
 const MIN_LINK_COUNT: usize = 10;
+const MIN_MEAN_VOTE: f64 = 0.3;
+const MIN_DEVIATION_COUNT: f64 = 4.0;
 /// The first votes for an overload lower the budget only if the mean queue delay exceeds this.
 const MAX_TRIAL_DELAY_S: f64 = 0.3;
 /// A decrease leaves room to drain the queue in this time.
@@ -71,6 +72,14 @@ pub struct ViewerRates {
     pub withholds_lowest_video: bool,
 }
 
+/// Exponentially decayed sums over votes, each multiplied by its duration.
+#[derive(Default)]
+struct Tally {
+    count: f64,
+    sum: f64,
+    variance: f64,
+}
+
 pub struct EgressBudget {
     /// The configured limit.
     limit: Option<SharedLimit>,
@@ -84,8 +93,6 @@ pub struct EgressBudget {
     decrease_time: Instant,
     overload_end: Instant,
     recovery_end: Instant,
-    /// Until then a new feed probes for its video: `recovery_end`, unless the links that voted for the overload have left.
-    probing_end: Instant,
     is_congested: bool,
     /// Whether `learned_rate` causes that, rather than the configured limit.
     is_learned_rate_reached: bool,
@@ -96,7 +103,6 @@ pub struct EgressBudget {
     /// The owner's limit of the batched links' video.
     video_limit: Option<VideoLimit>,
     viewer_rates: ViewerRates,
-    is_withholding: bool,
     /// What new feeds may take until the next update: at any layer, and at the lowest video, which displaces higher renditions.
     spare_rate: f64,
     lowest_spare_rate: f64,
@@ -118,14 +124,12 @@ impl EgressBudget {
             decrease_time: Instant::ZERO,
             overload_end: Instant::ZERO,
             recovery_end: Instant::ZERO,
-            probing_end: Instant::ZERO,
             is_congested: false,
             is_learned_rate_reached: false,
             is_exhausted: false,
             base_share: 0.0,
             video_limit: None,
             viewer_rates: ViewerRates::default(),
-            is_withholding: false,
             spare_rate: f64::INFINITY,
             lowest_spare_rate: f64::INFINITY,
             has_capped_links: false,
@@ -158,11 +162,6 @@ impl EgressBudget {
         }
     }
 
-    /// Returns whether some viewers get no video, or got none when the stream last offered any.
-    pub fn is_withholding(&self) -> bool {
-        self.is_withholding
-    }
-
     pub fn viewer_rates(&self) -> ViewerRates {
         self.viewer_rates
     }
@@ -172,7 +171,7 @@ impl EgressBudget {
     pub fn admit_feed(&mut self, now: Instant, link: &mut Controller, class: LinkClass) {
         let request = link.get_video_request(now);
         // A network that is limited in datagrams may be overloaded without a learned rate.
-        let needs_probe = self.is_learned_rate_reached || now < self.probing_end;
+        let needs_probe = self.is_learned_rate_reached || now < self.recovery_end;
         let (shared_rate, shared_lowest_rate) =
             self.limit.as_ref().map_or((f64::INFINITY, f64::INFINITY), |limit| limit.get_spare_rates(BOTTLENECK_SHARE));
         let mut step_count = match request.get_video_rate() {
@@ -233,7 +232,10 @@ impl EgressBudget {
             return;
         }
         self.episode.record_vote(&vote);
-        self.tally.record_vote(&vote);
+        let duration_s = f64::from(vote.duration_s);
+        self.tally.count += duration_s;
+        self.tally.sum += duration_s * f64::from(vote.weight);
+        self.tally.variance += (duration_s * f64::from(vote.weight.signum())).powi(2);
     }
 
     pub fn record_send(&mut self, now: Instant, length: usize) {
@@ -254,9 +256,12 @@ impl EgressBudget {
         }
         // An owner that limits the video triggers the updates.
         self.next_update = now + if self.video_limit.is_some() { 2 * UPDATE_INTERVAL } else { UPDATE_INTERVAL };
-        self.has_overload_votes = self.tally.poll_overload();
+        let Tally { count, sum, variance } = self.tally;
+        self.has_overload_votes = sum > (count * MIN_MEAN_VOTE).max(MIN_DEVIATION_COUNT * variance.sqrt());
+        let weight = if self.has_overload_votes { 0.0 } else { 1.0 - VOTE_DECAY };
+        self.tally = Tally { count: count * weight, sum: sum * weight, variance: variance * weight * weight };
         let has_limit = self.limit.is_some() || self.video_limit.is_some() || self.spare_rate.is_finite();
-        has_limit || self.has_capped_links || self.has_overload_votes || now < self.probing_end
+        has_limit || self.has_capped_links || self.has_overload_votes
     }
 
     /// Adjusts `learned_rate` to the votes of `links`, which seek `demand`.
@@ -266,9 +271,7 @@ impl EgressBudget {
             let delay_s = links.iter().map(|(_, link)| link.voter.last_delay_s).sum::<f64>() / links.len() as f64;
             tracing::debug!(delivery_rate, demand, delay_s, "the links voted for an overload");
             let is_first = now >= self.recovery_end && self.learned_rate.is_infinite();
-            let base_rate: f64 = links.iter().map(|(_, link)| link.get_video_request(now).base_rate).sum();
-            let has_bottleneck = delay_s > TARGET_DELAY_S && delivery_rate * BOTTLENECK_SHARE > base_rate;
-            self.episode.record_decrease(now, is_first, has_bottleneck);
+            self.episode.record_decrease(now, is_first, delay_s > TARGET_DELAY_S);
             // Fewer datagrams may suffice. Behind a long queue the links have tried that by themselves.
             if self.is_overloaded(now) || delay_s > MAX_TRIAL_DELAY_S {
                 let bottleneck_rate = delivery_rate.min(demand).min(self.learned_rate);
@@ -277,7 +280,6 @@ impl EgressBudget {
             self.decrease_time = now;
             self.overload_end = now + OVERLOAD_DURATION;
             self.recovery_end = self.overload_end + RECOVERY_DURATION;
-            self.probing_end = self.recovery_end;
         } else if (self.learned_rate.is_finite() && self.episode.poll_undo(now))
             || self.learned_rate > demand * MAX_SPARE_RATIO
         {
@@ -309,9 +311,6 @@ impl EgressBudget {
         let total_rate = base_rate + priority_rate + sought_rate;
 
         self.update_learned_rate(now, links, total_rate);
-        if links.len() < MIN_LINK_COUNT {
-            self.probing_end = Instant::ZERO;
-        }
         // A lower budget would take nothing more from the links, and would take longer to grow back.
         let min_rate = base_rate + sum_video_rates(&requests[..unbatched_start]);
         self.learned_rate = self.learned_rate.max(min_rate * ROUNDING_MARGIN);
@@ -331,10 +330,7 @@ impl EgressBudget {
         let lowest_rate = video_rate.min(owner_limit.lowest_rate);
         let video_rate = video_rate.min(owner_limit.rate).max(lowest_rate.min(step_rates[0]));
         let short_step = allocate_steps(&mut requests[viewer_start..], video_rate);
-        // Otherwise all viewers would get the first keyframe after a stall of the stream.
-        let lacks_offer = self.is_withholding && sought_rate == 0.0 && self.video_limit.is_some();
-        let was_withholding = std::mem::replace(&mut self.is_withholding, short_step == Some(0) || lacks_offer);
-        let is_short = short_step.is_some() || lacks_offer;
+        let is_short = short_step.is_some();
         demand.granted_rate = sum_video_rates(&requests[viewer_start..]);
         self.viewer_rates = ViewerRates {
             base: requests[viewer_start..].iter().map(|request| request.base_rate).sum(),
@@ -343,8 +339,7 @@ impl EgressBudget {
             withholds_lowest_video: short_step == Some(0),
         };
         (self.spare_rate, self.lowest_spare_rate) = (video_rate - demand.granted_rate, lowest_rate - step_rates[0]);
-        // The endpoint has capped its idle links by the previous state.
-        self.has_capped_links = self.is_congested || is_short || was_withholding || remote_start < links.len();
+        self.has_capped_links = self.is_congested || is_short || remote_start < links.len();
         for ((class, link), request) in links.iter_mut().zip(&requests) {
             let is_remote = *class == LinkClass::RemoteViewer;
             let is_capped = self.is_congested || is_remote || (is_short && *class == LinkClass::Viewer);

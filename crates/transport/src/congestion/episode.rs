@@ -3,8 +3,6 @@
 //! A period of heavy loss causes the same votes as the overflow of a short queue, but ends by itself. A budget grows slowly,
 //! so the video would return many seconds later. The first decreases of an **episode** without queue delay are therefore
 //! undone once the loss has ended. A bottleneck then overflows once more, and that decrease stands.
-//!
-//! The same applies to a delay behind which little more than layer 0 arrives. Once that has ended, so has its cause.
 
 use std::time::Duration;
 
@@ -23,8 +21,6 @@ pub struct Episode {
     /// Exponentially decayed sums over packets.
     expected_count: f64,
     lost_count: f64,
-    /// The same for the packets that met a queue.
-    queued_count: f64,
     /// The earliest undo, unless this episode has had one.
     undo_time: Option<Instant>,
 }
@@ -33,12 +29,11 @@ impl Episode {
     pub fn record_vote(&mut self, vote: &Vote) {
         self.expected_count += vote.expected_count;
         self.lost_count += vote.lost_count;
-        self.queued_count += if vote.has_queue { vote.expected_count } else { 0.0 };
     }
 
-    /// Records a decrease at `now`, which starts an episode if it `is_first`. It stands if the path `has_bottleneck`.
-    pub fn record_decrease(&mut self, now: Instant, is_first: bool, has_bottleneck: bool) {
-        let undo_time = (!has_bottleneck && (is_first || self.undo_time.is_some())).then_some(now + UNDO_DELAY);
+    /// Records a decrease at `now`, which starts an episode if it `is_first`. It stands if the path `has_queue`.
+    pub fn record_decrease(&mut self, now: Instant, is_first: bool, has_queue: bool) {
+        let undo_time = (!has_queue && (is_first || self.undo_time.is_some())).then_some(now + UNDO_DELAY);
         *self = Self { undo_time, ..Self::default() };
     }
 
@@ -50,9 +45,7 @@ impl Episode {
     /// Returns whether the budget undoes its decreases now. Call it in each update without a decrease.
     pub fn poll_undo(&mut self, now: Instant) -> bool {
         // The margin is two standard deviations of a loss of 50%, because an episode has only one undo.
-        let is_clear = self.lost_count + self.expected_count.sqrt() < self.expected_count * HEAVY_LOSS
-            && self.queued_count < self.expected_count / 2.0;
-        self.queued_count *= 1.0 - VOTE_DECAY;
+        let is_clear = self.lost_count + self.expected_count.sqrt() < self.expected_count * HEAVY_LOSS;
         self.expected_count *= 1.0 - VOTE_DECAY;
         self.lost_count *= 1.0 - VOTE_DECAY;
         self.undo_time.take_if(|time| is_clear && now >= *time).is_some()

@@ -337,16 +337,6 @@ impl LayerSelector {
         }
     }
 
-    /// Makes the first probe outlast a policer's bucket, because another link has met a bottleneck on the same uplink.
-    pub fn require_hold(&mut self) {
-        self.needs_hold = true;
-    }
-
-    /// Makes the next probe due at `now`, because the cause of the last decrease has ended.
-    pub fn restart_probes(&mut self, now: Instant) {
-        (self.probe_time, self.narrow_rate) = (self.probe_time.min(now), 0.0);
-    }
-
     fn raise_layer(&mut self, now: Instant, layer: usize) {
         (self.max_layer, self.raise_time, self.hold) = (layer as u8, now, None);
     }

@@ -8,8 +8,6 @@ pub const MAX_LINK_LOSS: f64 = 0.25;
 /// Assumed with the weight of `PRIOR_COUNT` packets, so that a new link protects its first messages.
 const PRIOR_LOSS: f64 = 0.1;
 const PRIOR_COUNT: f64 = 10.0;
-/// Fewer packets can pass a link with `MAX_LINK_LOSS` in runs without any loss.
-const MIN_MEASURED_COUNT: f64 = 60.0;
 /// The memory of the link's own loss.
 const LOSS_WINDOW_S: f64 = 4.0;
 const OVERFLOW_WINDOW_S: f64 = 1.0;
@@ -96,8 +94,7 @@ impl LossEstimator {
     }
 
     /// Returns the share of packets that passed the bottleneck if it overflows, and otherwise updates `link_loss`.
-    /// A link that `is_cautious` allows for no more loss than it has measured, because a policer would cost a whole audience its audio.
-    pub fn detect_overflow(&mut self, sample: &Sample, is_cautious: bool) -> Option<f64> {
+    pub fn detect_overflow(&mut self, sample: &Sample) -> Option<f64> {
         let mut recent = self.recent;
         recent.add_sample(sample, OVERFLOW_WINDOW_S);
         let Counts { expected, lost, tail_lost } = recent;
@@ -108,9 +105,7 @@ impl LossEstimator {
         let deviation_count = if is_suspect { CUT_BURST_DEVIATION_COUNT } else { OVERFLOW_DEVIATION_COUNT };
         let is_repeated = std::mem::replace(&mut self.had_outage, sample.has_outage);
         let is_outage = sample.has_outage && !is_repeated && !has_tail && sample.max_delay_s <= TARGET_DELAY_S;
-        let is_young = self.baseline.expected < MIN_MEASURED_COUNT && !is_suspect && !is_cautious;
-        let own_loss = if is_young { MAX_LINK_LOSS } else { self.link_loss };
-        if !is_outage && excess_count > deviation_count * (own_loss * expected + 1.0).sqrt() {
+        if !is_outage && excess_count > deviation_count * (self.link_loss * expected + 1.0).sqrt() {
             return Some(((1.0 - lost / expected) / (1.0 - self.link_loss)).clamp(0.0, 1.0));
         }
         self.recent = recent;
@@ -140,7 +135,7 @@ mod tests {
     fn even_loss_of_20_percent_is_the_links_own() {
         let mut estimator = LossEstimator::default();
         for index in 0..100 {
-            assert_eq!(estimator.detect_overflow(&create_sample(8.0, [4.0, -4.0][index % 2]), false), None);
+            assert_eq!(estimator.detect_overflow(&create_sample(8.0, [4.0, -4.0][index % 2])), None);
         }
         assert!((estimator.link_loss() - 0.2).abs() < 0.01, "link_loss is {}", estimator.link_loss());
     }
@@ -148,10 +143,10 @@ mod tests {
     #[test]
     fn tail_loss_of_20_percent_is_an_overflow_and_gets_no_repair() {
         let mut estimator = LossEstimator::default();
-        let sample_count = (1..10).find(|_| estimator.detect_overflow(&create_sample(8.0, 8.0), false).is_some());
+        let sample_count = (1..10).find(|_| estimator.detect_overflow(&create_sample(8.0, 8.0)).is_some());
         assert!(sample_count.is_some_and(|count| count <= 3), "sample_count is {sample_count:?}");
         estimator.discard_recent_samples();
-        (0..2).for_each(|_| _ = estimator.detect_overflow(&create_sample(0.0, 0.0), false));
+        (0..2).for_each(|_| _ = estimator.detect_overflow(&create_sample(0.0, 0.0)));
         assert!(estimator.link_loss() < 0.03, "link_loss is {}", estimator.link_loss());
     }
 
@@ -159,31 +154,21 @@ mod tests {
     fn a_lost_burst_is_an_overflow_only_if_its_head_has_passed_or_the_next_is_lost_too() {
         let sample = Sample { expected_count: 18.0, has_outage: true, has_cut_burst: true, ..create_sample(16.0, 0.0) };
         let mut estimator = LossEstimator::default();
-        assert_eq!([(); 2].map(|()| estimator.detect_overflow(&sample, false).is_some()), [false, true]);
-        assert!(LossEstimator::default().detect_overflow(&Sample { tail_loss_count: 2.0, ..sample }, false).is_some());
-    }
-
-    #[test]
-    fn run_of_losses_is_an_overflow_only_on_a_link_that_has_measured_less() {
-        for (clean_sample_count, is_expected) in [(1, false), (10, true)] {
-            let mut estimator = LossEstimator::default();
-            (0..clean_sample_count).for_each(|_| _ = estimator.detect_overflow(&create_sample(0.0, 0.0), false));
-            estimator.restart_test();
-            assert_eq!(estimator.detect_overflow(&create_sample(24.0, 0.0), false).is_some(), is_expected);
-        }
+        assert_eq!([(); 2].map(|()| estimator.detect_overflow(&sample).is_some()), [false, true]);
+        assert!(LossEstimator::default().detect_overflow(&Sample { tail_loss_count: 2.0, ..sample }).is_some());
     }
 
     #[test]
     fn late_packets_hide_no_later_loss() {
         let mut estimator = LossEstimator::default();
-        (0..5).for_each(|_| _ = estimator.detect_overflow(&create_sample(-40.0, 0.0), false));
-        (0..20).for_each(|_| _ = estimator.detect_overflow(&create_sample(6.0, 0.0), false));
+        (0..5).for_each(|_| _ = estimator.detect_overflow(&create_sample(-40.0, 0.0)));
+        (0..20).for_each(|_| _ = estimator.detect_overflow(&create_sample(6.0, 0.0)));
         assert!(estimator.link_loss() > 0.1, "link_loss is {}", estimator.link_loss());
     }
 
     #[test]
     fn even_loss_beyond_the_limit_is_an_overflow() {
         let mut estimator = LossEstimator::default();
-        assert!((0..5).any(|_| estimator.detect_overflow(&create_sample(24.0, 0.0), false).is_some()));
+        assert!((0..5).any(|_| estimator.detect_overflow(&create_sample(24.0, 0.0)).is_some()));
     }
 }

@@ -21,7 +21,6 @@ mod sample;
 mod send_interval;
 mod shaper;
 mod shared_limit;
-mod tally;
 #[cfg(test)]
 mod tests;
 mod votes;
@@ -133,8 +132,8 @@ pub(crate) struct Controller {
     audio_path: AudioPath,
     /// The pacing rate while the link carries only a call's audio.
     audio_rate: Option<f64>,
+    /// Only a call's link uses these.
     shaper: ShaperDetector,
-    /// Only a call's link uses this.
     overshoot: OvershootGuard,
 }
 
@@ -320,9 +319,6 @@ impl Controller {
     pub fn start_media(&mut self, now: Instant, demand: &MediaDemand, layer: usize) {
         let layer = if layer == 0 { find_unprobed_layer(demand, self.hinted_rate * self.media_share) } else { layer };
         self.layers.start(now, demand, layer);
-        if self.bucket.start_rate > 0.0 {
-            self.layers.require_hold();
-        }
         self.overshoot.start_feed();
         self.bucket.start_media(now, self.get_source_rate() / self.media_share, self.layers.is_lowered());
         self.update_policy(now);
@@ -398,19 +394,12 @@ impl Controller {
             self.loss.discard_recent_samples();
             self.loss.halve_link_loss();
         }
-        self.shaper.record_sample(&sample);
         if config.is_interactive {
+            self.shaper.record_sample(&sample);
             let lacks_video = self.layers.is_base_layer_only() && self.layers.is_lowered();
             if let Some(rate) = self.shaper.get_max_probe_rate().filter(|_| lacks_video) {
                 self.bucket.apply_ceiling(rate);
             }
-        }
-        // A token bucket passes trains at any rate too, and video that flows would empty it at once. A viewer's
-        // probes grow fast anyway, and jitter on its narrow link can make two trains seem fast.
-        let may_end = !config.is_batched && self.layers.is_base_layer_only() && !self.shaper.has_bucket();
-        if may_end && change == bucket::Change::None && self.bucket.discard_ended_bottleneck(&sample) {
-            tracing::debug!("the link's bottleneck has ended");
-            self.layers.restart_probes(now);
         }
         // A link without media has too few trains to tell a shared queue from a narrow path.
         let has_shared_queue = sample.has_shared_queue() && self.get_source_rate() > 0.0;
@@ -469,7 +458,7 @@ impl Controller {
             long_burst.filter(|(time, _)| *time >= self.bucket.decrease_time()).map(|(_, length)| length);
         sample.has_cut_burst = self.bucket.detect_cut_burst(sample, burst_length);
         let sample = &*sample;
-        let passed_share = if is_current { self.loss.detect_overflow(sample, !config.is_batched) } else { None };
+        let passed_share = if is_current { self.loss.detect_overflow(sample) } else { None };
         // A few messages that never emptied the bucket did not overflow the path, however many of them were lost.
         let passed_share = passed_share.filter(|_| is_limited || self.get_source_rate() > 0.0);
         let input = bucket::Input {

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use blindrelay_proto::Instant;
-use blindrelay_proto::timeouts::REPORT_INTERVAL;
 
 use super::delay::QueueDelay;
 use super::pacer::TIMER_TICK_S;
@@ -151,12 +150,7 @@ impl Sampler {
         self.longest_train.keep_longer(report.longest_train);
         let range = report.delay_range;
         let reverse_delay = to_timestamp(now).wrapping_sub(report_timestamp);
-        // The drift of the peer's clock since an old arrival would count as a shorter round trip, and then as a queue.
-        let report_age_ms = subtract_timestamps(report_timestamp, report.totals.arrival_timestamp);
-        let delay_s = match report_age_ms > REPORT_INTERVAL.as_millis() as i32 {
-            true => self.last_delay_s,
-            false => self.queue_delay.update_delay(now, range.least, reverse_delay),
-        };
+        let delay_s = self.queue_delay.update_delay(now, range.least, reverse_delay);
         if delay_s < self.last_delay_s + MAX_DELAY_STEP_S {
             self.min_delay_s = delay_s;
         }
@@ -216,20 +210,4 @@ impl Sampler {
         self.send_time = send_time;
         Some(sample)
     }
-}
-
-/// The peer's clock is 7% fast. It has received nothing for 4 s when it sends its second report.
-#[test]
-fn report_of_an_old_arrival_causes_no_queue_delay() {
-    let get_peer_timestamp = |time_ms: u16| (f64::from(time_ms) * 1.07) as u16;
-    let mut sampler = Sampler::new(Instant::ZERO);
-    for (expected_count, arrival_ms, report_ms) in [(10, 1000, 1000), (10, 1000, 5000), (20, 5200, 5200)] {
-        let (send_timestamp, arrival_timestamp) = (arrival_ms - 20, get_peer_timestamp(arrival_ms));
-        let mut report = ArrivalReport::default();
-        report.totals = ArrivalTotals { expected_count, send_timestamp, arrival_timestamp, ..report.totals };
-        report.delay_range.least = arrival_timestamp - send_timestamp;
-        let now = Instant::from_micros(u64::from(report_ms + 20) * 1000);
-        sampler.take_sample(now, &report, get_peer_timestamp(report_ms), 0.0);
-    }
-    assert_eq!(sampler.min_delay_s, 0.0);
 }

@@ -1,4 +1,4 @@
-//! Keeps a link's probes from filling the queue of a token-bucket shaper.
+//! Keeps the probes of a call's link from filling the queue of a token-bucket shaper.
 //!
 //! A shaper passes a probe at any rate until its bucket is empty, and the audio then waits behind all that is in flight. A
 //! path that has become wide passes the same bytes, so only a probe that has met the same rate again shows a bucket.
@@ -50,11 +50,6 @@ impl ShaperDetector {
                 *self = Self::default();
             }
         }
-    }
-
-    /// Returns whether fast trains have been followed by a queue at the previous rate.
-    pub fn has_bucket(&self) -> bool {
-        self.bucket_length > 0.0
     }
 
     /// Returns the rate that a probe must not exceed until it has outlasted the bucket.

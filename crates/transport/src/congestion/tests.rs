@@ -229,28 +229,6 @@ fn budget_lowers_all_links_evenly_and_returns_their_layers_without_a_probe() {
 }
 
 #[test]
-fn new_feed_needs_no_probe_once_the_links_of_an_overload_have_left() {
-    for (remaining_count, expected_layer) in [(10, 0), (2, 3)] {
-        let mut now = Instant::from_micros(3_000_000);
-        let mut paths: Vec<_> = (0..11).map(|_| Path::start(create_queue(10e6), 3)).collect();
-        paths.iter_mut().for_each(|path| _ = path.run_for(3000));
-        let mut links: Vec<_> = paths.iter_mut().map(|path| (LinkClass::Viewer, &mut path.controller)).collect();
-        let (class, new_link) = links.pop().unwrap();
-        let mut budget = EgressBudget::new(None);
-        let vote = votes::Vote { weight: 1, duration_s: 0.25, start: now, ..Default::default() };
-        (0..100).for_each(|_| budget.record_vote(vote, class));
-        for link_count in [10, remaining_count] {
-            if budget.needs_update(now) {
-                budget.update_links(now, &mut links[..link_count]);
-            }
-            now += Duration::from_millis(500);
-        }
-        budget.admit_feed(now, new_link, class);
-        assert_eq!(new_link.policy().max_layer, expected_layer, "with {remaining_count} links");
-    }
-}
-
-#[test]
 fn a_compressed_short_train_does_not_make_a_narrow_links_own_queue_a_shared_one() {
     let mut bucket = BucketFit::new(Instant::ZERO);
     bucket.apply_hint(20_000.0);

@@ -143,13 +143,11 @@ impl Endpoint {
         if !self.budget.needs_update(now) {
             return;
         }
-        let is_withholding = self.budget.is_withholding();
         let links = self.slots.iter_mut().filter_map(|(_, slot)| {
             let State::Established(link) = &mut slot.state else { return None };
             if !link.has_media(now) || is_sibling_link(link, self.sibling_address) {
-                // The updates may have ended when its media continues, unless others lack video.
-                let step_count = (is_withholding && link.config.is_batched).then_some(0);
-                link.controller.cap_steps(now, step_count, Default::default());
+                // The updates may have ended when its media continues.
+                link.controller.cap_steps(now, None, Default::default());
                 return None;
             }
             Some(((link.get_class(), slot.id), &mut link.controller))

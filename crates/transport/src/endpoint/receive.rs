@@ -103,23 +103,6 @@ impl Endpoint {
         }
     }
 
-    /// States in the initiation of the connecting `link` that its viewer only looks for a better relay.
-    pub fn set_handshake_optional(&mut self, link: LinkId) {
-        if let Some(Slot { id, state: State::Connecting(initiator), .. }) = self.slots.get_mut(link.index())
-            && *id == link
-        {
-            initiator.is_optional = true;
-        }
-    }
-
-    /// Refuses such initiations without a handshake while the owner `is_late`, or its limit withholds video. The endpoint
-    /// could serve their viewers no better, and the handshakes of a whole audience would take the time of its video.
-    pub fn update_optional_handshakes(&mut self, is_late: bool) {
-        if let Some(responder) = &mut self.responder {
-            responder.refuses_optional = is_late || (self.budget.is_withholding() && !self.budget.is_congested());
-        }
-    }
-
     /// Leaves handshakes to [`accept_handshake`](Self::accept_handshake), so that the owner decides when it has the time.
     pub fn defer_handshakes(&mut self) {
         self.defers_handshakes = true;

@@ -267,24 +267,21 @@ impl FlowSender {
     }
 
     /// Discards the blocks whose first burst ended before `min_repair_start`. One whose repair the pacer still holds
-    /// back, or has sent since then, gets up to `burst_allowance` more. Returns the first and the last discarded position.
-    pub fn expire_blocks(&mut self, min_repair_start: Instant, burst_allowance: Duration) -> Option<[u64; 2]> {
+    /// back, or has sent since then, gets up to `burst_allowance` more.
+    pub fn expire_blocks(&mut self, min_repair_start: Instant, burst_allowance: Duration) {
         if self.earliest_repair_start >= min_repair_start {
-            return None;
+            return;
         }
         let is_expired = |block: &SentBlock| {
             let is_in_repair =
                 block.answer_count > 0 && (block.get_due_count() > 0 || block.last_sent >= min_repair_start);
             block.repair_start + if is_in_repair { burst_allowance } else { Duration::ZERO } < min_repair_start
         };
-        let mut positions: Option<[u64; 2]> = None;
-        while let Some(&SentBlock { position, .. }) = self.blocks.front().filter(|block| is_expired(block)) {
-            positions.get_or_insert([position; 2])[1] = position;
+        while self.blocks.front().is_some_and(is_expired) {
             self.remove_oldest_block();
         }
         self.earliest_repair_start =
             self.blocks.iter().map(|block| block.repair_start).fold(Instant::MAX, Instant::min);
-        positions
     }
 
     /// Returns the position of the oldest block.

@@ -7,8 +7,8 @@ use blindrelay_proto::timeouts::MAX_ROUND_TRIP;
 use blindrelay_proto::{Contact, Entropy, Instant, Outbox, codec};
 
 use super::{
-    Cookie, Initiation, MAX_AMPLIFICATION, OPTIONAL_MARKER, REFUSAL_ECHO_LENGTH, RefusalHint, ResponsePayload,
-    TOTAL_COPY_COUNT, encode_initiation_payload, encode_prologue, get_padded_length,
+    Cookie, Initiation, MAX_AMPLIFICATION, REFUSAL_ECHO_LENGTH, RefusalHint, ResponsePayload, TOTAL_COPY_COUNT,
+    encode_initiation_payload, encode_prologue, get_padded_length,
 };
 use crate::cipher::LinkSecrets;
 use crate::link::Link;
@@ -48,8 +48,6 @@ pub(crate) struct Initiator {
     features: Features,
     pub is_viewer: bool,
     pub is_remote: bool,
-    /// Whether the viewer has a working relay, and only looks for a better one.
-    pub is_optional: bool,
     resumption: Option<ResumptionProof>,
     /// The bytes per second of the endpoint's access link, if its other links have found that to be narrow.
     pub narrow_rate: Option<f64>,
@@ -87,7 +85,6 @@ impl Initiator {
             features,
             is_viewer: false,
             is_remote: false,
-            is_optional: false,
             resumption: None,
             narrow_rate: None,
             retry_policy: RetryPolicy::Regular,
@@ -128,7 +125,6 @@ impl Initiator {
                 resumption: self.resumption,
                 noise_message: &self.noise_message,
             }));
-            datagram.extend(self.is_optional.then_some(OPTIONAL_MARKER));
             datagram.resize(datagram.len().max(self.min_length), 0);
             let min_count = if elapsed < MIN_RETRY_INTERVAL { MIN_FIRST_COPY_COUNT } else { 1 };
             // A cookie shows that the path works, and that the responder is short of time.

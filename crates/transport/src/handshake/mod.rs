@@ -48,9 +48,6 @@ pub struct RefusalHint {
     pub retry_after_ms: u16,
 }
 
-/// The first byte of an initiation's padding, if the viewer only looks for a better relay. Release 0.4.0 ignores it.
-const OPTIONAL_MARKER: u8 = 1;
-
 /// The body of an initiation packet, before its padding. Every version starts with the first two fields.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Initiation<'a> {

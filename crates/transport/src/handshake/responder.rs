@@ -12,8 +12,8 @@ use zeroize::Zeroizing;
 
 use super::queue::{InitiationKey, InitiationQueue, QueuedInitiation};
 use super::{
-    Cookie, Initiation, MAX_AMPLIFICATION, OPTIONAL_MARKER, REFUSAL_ECHO_LENGTH, RESPONSE_OVERHEAD, RefusalHint,
-    ResponsePayload, TOTAL_COPY_COUNT, decode_initiation_payload, encode_prologue, get_max_answer_length,
+    Cookie, Initiation, MAX_AMPLIFICATION, REFUSAL_ECHO_LENGTH, RESPONSE_OVERHEAD, RefusalHint, ResponsePayload,
+    TOTAL_COPY_COUNT, decode_initiation_payload, encode_prologue, get_max_answer_length,
 };
 use crate::cipher::LinkSecrets;
 use crate::link::Link;
@@ -84,8 +84,6 @@ pub(crate) struct Responder {
     pub viewer_queue_limit: usize,
     /// Whether viewers without a proof of resumption are refused.
     pub requires_resumption: bool,
-    /// Whether viewers that only look for a better relay are refused.
-    pub refuses_optional: bool,
     pub resumption_keys: ResumptionKeys,
     pub refusal_hint: RefusalHint,
     refusal_limit: RateLimit,
@@ -98,7 +96,6 @@ impl Responder {
         Self {
             resumption_keys: ResumptionKeys::new(identity.clone()),
             requires_resumption: false,
-            refuses_optional: false,
             identity,
             features,
             cookie_key: HmacKey::new(&*Zeroizing::new(entropy.generate_array::<32>())),
@@ -149,7 +146,7 @@ impl Responder {
             let prefix = encode_prefix(PacketType::VersionRefusal, initiator_id);
             return Ok(Verdict::RefuseVersion([&prefix[..], &[PROTOCOL_VERSION, PROTOCOL_VERSION]].concat()));
         }
-        let (initiation, padding): (Initiation<'_>, _) =
+        let (initiation, _padding): (Initiation<'_>, _) =
             codec::decode_prefix(body).map_err(|_| DropReason::MalformedDatagram)?;
         let max_response_length = (PREFIX_LENGTH + body.len()) * MAX_AMPLIFICATION;
         let ephemeral_key = initiation.noise_message.first_chunk().ok_or(DropReason::MalformedDatagram)?;
@@ -165,9 +162,6 @@ impl Responder {
             _ => {}
         }
         let is_queued = self.responses.contains_key(&key);
-        if initiation.is_viewer && !is_queued && self.refuses_optional && padding.first() == Some(&OPTIONAL_MARKER) {
-            return self.create_refusal(now, initiation.initiator_id, &key);
-        }
         let has_room = self.queue.has_room(now, initiation.is_viewer);
         let is_full = !has_room || self.queue.get_viewer_count() >= self.viewer_queue_limit;
         let is_reserved = initiation.is_remote && now < self.reservation_end;

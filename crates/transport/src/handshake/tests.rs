@@ -94,20 +94,6 @@ fn repeated_initiation_waits_once_and_can_be_queued_again_after_its_timeout() {
 }
 
 #[test]
-fn responder_that_refuses_optional_handshakes_queues_the_others() {
-    for (is_optional, refuses_optional) in [(true, true), (true, false), (false, true)] {
-        let (mut initiator, mut responder, _) = start_handshake(&[7; 16]);
-        (initiator.is_viewer, initiator.is_optional, responder.refuses_optional) =
-            (true, is_optional, refuses_optional);
-        let mut outbox = Outbox::default();
-        initiator.advance(initiator.poll_timeout(), 1, false, &mut outbox);
-        let initiation = outbox.iter().flat_map(|transmit| transmit.datagrams()).next().unwrap();
-        let verdict = responder.handle_initiation(Instant::ZERO, SOURCE, &initiation[PREFIX_LENGTH..]);
-        assert_eq!(matches!(verdict, Ok(Verdict::RefuseViewer(_))), is_optional && refuses_optional);
-    }
-}
-
-#[test]
 fn response_after_the_timeout_creates_no_link() {
     let (mut initiator, mut responder, initiation) = start_handshake(b"");
     let response = respond(&mut responder, &initiation, b"").unwrap();

@@ -71,8 +71,6 @@ pub struct MediaStatus {
     pub queued_length: usize,
     /// The position of the oldest batch that the peer has not acknowledged, and whose repair has not timed out.
     pub oldest_position: Option<u64>,
-    /// The first and the last position of the batches whose repair has timed out since the previous status.
-    pub expired_positions: Option<[u64; 2]>,
     /// When the last authentic packet arrived.
     pub last_received: Instant,
     /// The smoothed round trip.
@@ -105,7 +103,6 @@ pub struct MediaState {
     pub is_padding_due: bool,
     pub is_size_probe_due: bool,
     pub needs_resend: bool,
-    pub expired_positions: Option<[u64; 2]>,
     /// Whether media has been sent or received.
     pub has_started: bool,
     /// Whether the media of each direction has data frames.
@@ -191,7 +188,6 @@ impl Link {
             shape: self.get_batch_shape(),
             queued_length: self.get_queued_length(Flow::Media),
             oldest_position: self.senders[Flow::Media as usize].get_oldest_position(),
-            expired_positions: self.media.expired_positions.take(),
             last_received: self.last_received,
             rtt: self.controller.rtt(),
             queue_delay: self.controller.get_queue_delay(),

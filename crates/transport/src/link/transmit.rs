@@ -153,10 +153,7 @@ impl Link {
         if self.sending_flows.contains(Flow::Media) {
             let repair_duration =
                 self.get_repair_timeout(self.media.sends_data, self.media.sends_held_media) + self.controller.rtt();
-            let sender = &mut self.senders[Flow::Media as usize];
-            if let Some([first, last]) = sender.expire_blocks(now - repair_duration, BURST_ALLOWANCE) {
-                self.media.expired_positions.get_or_insert([first; 2])[1] = last;
-            }
+            self.senders[Flow::Media as usize].expire_blocks(now - repair_duration, BURST_ALLOWANCE);
         }
         let burst = self.plan_burst(now);
         let is_sending = burst.get_packet_count() > 0;

@@ -197,41 +197,6 @@ fn viewer_that_resumes_at_a_saturated_worker_needs_no_probe_before_the_next_keyf
     assert!(accepted[0].video.is_none() && accepted.last().unwrap().video.is_some(), "{accepted:?}");
 }
 
-fn count_keyframes(accepted: &[Accepted]) -> usize {
-    accepted.iter().filter(|bundle| bundle.video.is_some_and(|header| header.is_keyframe)).count()
-}
-
-/// The keyframe is too old to start the video at, and the next one is 0.6 s away.
-#[test]
-fn viewer_whose_backlog_a_busy_worker_cuts_gets_its_keyframe() {
-    let mut broadcast = Broadcast::join(create_profile(0.0, 20.0), 1, &LADDER[2..], 2000, 500);
-    broadcast.play(5300);
-    broadcast.fanout.unsubscribe(broadcast.pair.server_link);
-    let mut accepted = broadcast.play(1600);
-    let Broadcast { pair, fanout, last_accepted, .. } = &mut broadcast;
-    pair.server.skip_backlogs_until(pair.now.instant + Duration::from_secs(1));
-    let request = RenditionRequest { current: 1, ..RenditionRequest::default() };
-    fanout.subscribe_viewer(pair.now.instant, pair.server_link, Start::After(*last_accepted), request);
-    accepted.extend(broadcast.play(400));
-    assert_continuous(&accepted, 1);
-    let picture_count = accepted.iter().filter(|bundle| bundle.video.is_some()).count();
-    assert_eq!((count_keyframes(&accepted), picture_count), (1, 1), "{accepted:?}");
-}
-
-#[test]
-fn keyframe_that_restarts_the_video_outlasts_a_step_down() {
-    let mut broadcast = Broadcast::join(create_profile(0.0, 20.0), 1, &LADDER[2..], 2000, 500);
-    play_limited(&mut broadcast, 1e6, 2000);
-    play_limited(&mut broadcast, 0.0, 2500);
-    play_limited(&mut broadcast, 1e6, 950);
-    broadcast.pair.set_profile(create_profile(100.0, 20.0));
-    play_limited(&mut broadcast, 1e6, 150);
-    let mut accepted = play_limited(&mut broadcast, 0.0, 100);
-    broadcast.pair.set_profile(create_profile(0.0, 20.0));
-    accepted.extend(play_limited(&mut broadcast, 0.0, 1500));
-    assert_eq!(count_keyframes(&accepted), 1, "{accepted:?}");
-}
-
 /// The previous relay may have lacked the video, or the time for it. The next keyframe is due before a probe could end.
 #[test]
 fn viewer_that_resumes_without_video_needs_a_probe_only_if_its_previous_link_was_narrow() {

@@ -54,12 +54,6 @@ impl FeedScheduler {
         self.min_switch_index = self.min_switch_index.max(cache.find_since(now, MAX_RESUMED_AGE));
     }
 
-    /// Returns whether the link has given up on the keyframe of the feed's rendition, so that the viewer refuses its pictures.
-    pub(super) fn has_lost_switch(&self, status: &MediaStatus) -> bool {
-        self.layer > 0
-            && status.expired_positions.is_some_and(|[first, last]| (first..=last).contains(&self.switch_index))
-    }
-
     /// Skips a call's bundles without data before the newest, if a feed without video is `MAX_CALL_BACKLOG` beyond a round
     /// trip behind, or cannot send at once what a silence has left. They would make the audio behind them late too.
     pub(super) fn expire_audio(&mut self, now: Instant, link: LinkId, cache: &Cache, endpoint: &mut Endpoint) {

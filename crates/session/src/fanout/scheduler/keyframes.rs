@@ -57,8 +57,7 @@ impl FeedScheduler {
     pub(super) fn is_still_affordable(&self, now: Instant, status: &MediaStatus, cache: &Cache) -> bool {
         // Before a broadcast's last hop, a lost still would cost every viewer the audio in its batch.
         let is_last_hop_or_call = self.is_selective || cache.is_call;
-        let is_due = (!status.is_video_withheld && now >= self.next_still_time) || self.is_resumption_pending(now);
-        if !is_last_hop_or_call || self.requested_layer == 0 || !is_due {
+        if !is_last_hop_or_call || self.requested_layer == 0 || status.is_video_withheld || now < self.next_still_time {
             return false;
         }
         let keyframe_length = cache.get_keyframe_length(LayerSet::with_rendition(cache.get_lowest_rendition()));
@@ -78,14 +77,7 @@ impl FeedScheduler {
         if self.layer > 0 || !self.has_room_for_still {
             return None;
         }
-        let min_index = if self.is_resumption_pending(now) { 0 } else { self.min_switch_index };
-        cache.find_keyframe(now).filter(|(index, _)| *index >= self.next_index.max(min_index))
-    }
-
-    /// Returns whether a resuming viewer has yet to get a keyframe. A busy worker can cut its backlog and then abandon the
-    /// next keyframe too.
-    fn is_resumption_pending(&self, now: Instant) -> bool {
-        now < self.resumption_deadline && self.first_keyframe_index.is_none()
+        cache.find_keyframe(now).filter(|(index, _)| *index >= self.next_index.max(self.min_switch_index))
     }
 
     pub(super) fn record_still(&mut self, now: Instant, link: LinkId, endpoint: &mut Endpoint) {

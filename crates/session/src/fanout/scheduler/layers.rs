@@ -2,7 +2,6 @@
 
 use blindrelay_proto::Instant;
 use blindrelay_proto::bundle::LayerSet;
-use blindrelay_proto::timeouts::MAX_RESUME_DURATION;
 use blindrelay_transport::MediaDemand;
 
 use super::{FeedScheduler, TOP_LAYER};
@@ -80,17 +79,6 @@ impl FeedScheduler {
             layer if self.is_selective && layer > 0 => layer,
             _ if self.is_selective => self.layer,
             _ => self.allowed_layer,
-        }
-    }
-
-    /// Goes on with `layer` from the next bundle.
-    pub(super) fn switch_layer(&mut self, now: Instant, layer: u8) {
-        let previous_layer = std::mem::replace(&mut self.layer, layer);
-        if self.is_selective && layer != previous_layer {
-            self.switch_index = self.next_index;
-            if previous_layer == 0 {
-                (self.first_keyframe_index, self.resumption_deadline) = (None, now + MAX_RESUME_DURATION);
-            }
         }
     }
 

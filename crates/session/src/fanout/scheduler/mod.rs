@@ -99,21 +99,17 @@ pub struct FeedScheduler {
     step_down_index: u64,
     /// No layer starts before this index, because the peer may have accepted later frames already (I6).
     min_switch_index: u64,
-    /// The index of the keyframe at which a viewer's rendition last changed, or `u64::MAX`.
-    switch_index: u64,
     /// The peer holds the bundles up to this sequence number, which may not have reached the cache yet.
     held_sequence: u64,
     /// Of the bundles before this index, only those with data are sent, up to `MAX_DATA_AGE`.
     late_end_index: u64,
     interval_us: u32,
     join: Option<Box<Join>>,
-    /// The cache index of the first keyframe that was sent and not abandoned, since a viewer's video last restarted.
+    /// The cache index of the first keyframe that was sent and not abandoned.
     first_keyframe_index: Option<u64>,
     /// Until this time a peer without a picture gets a keyframe although its link carries no video. That delays its audio,
     /// so the time is limited from the first attempt on.
     picture_deadline: Instant,
-    /// Until this time a viewer whose video resumes or restarts gets its first keyframe even if the feed omits the rest.
-    resumption_deadline: Instant,
     /// When the feed may send its next still, which is a keyframe without the video after it.
     next_still_time: Instant,
     /// Whether the feed omits its video, and a still would not make the audio late.
@@ -160,16 +156,11 @@ impl FeedScheduler {
             live_index: cache.get_end_index(),
             step_down_index: 0,
             min_switch_index: 0,
-            switch_index: u64::MAX,
             held_sequence: if let Start::After(sequence) = start { sequence } else { 0 },
             late_end_index: 0,
             interval_us: 0,
             join: keyframe.map(create_join),
             first_keyframe_index: None,
-            resumption_deadline: match (request, start) {
-                (Some(_), Start::After(_)) if layer > 0 => now + MAX_RESUME_DURATION,
-                _ => Instant::ZERO,
-            },
             next_still_time: now,
             is_picture_missing: true,
             has_room_for_still: false,
@@ -207,8 +198,7 @@ impl FeedScheduler {
         }
         self.expire_audio(now, link, cache, endpoint);
         let demand = self.get_demand(now, cache);
-        let is_first_turn = !std::mem::replace(&mut self.is_started, true);
-        if is_first_turn {
+        if !std::mem::replace(&mut self.is_started, true) {
             endpoint.start_media(now, link, &demand, self.allowed_layer.into());
             if endpoint.skips_backlog(now, link) {
                 self.skip_cached_video(now, cache, endpoint);
@@ -218,15 +208,6 @@ impl FeedScheduler {
             self.next_index = cache.get_end_index();
             return Turn::new(false, now);
         };
-        // A crowd that the budget admits without video would overflow it with its keyframes.
-        if is_first_turn && status.is_video_withheld {
-            self.resumption_deadline = Instant::ZERO;
-        }
-        if self.has_lost_switch(&status) {
-            endpoint.counters_mut().increment("switch_keyframe_expired");
-            self.step_down(0, link, cache, endpoint);
-            (status.queued_length, status.oldest_position) = (0, None);
-        }
         if is_silent(now, status.last_received, status.rtt) {
             return Turn::new(false, now + MAX_POLL_INTERVAL);
         }
@@ -317,7 +298,7 @@ impl FeedScheduler {
         endpoint: &mut Endpoint,
     ) -> usize {
         let start_index = self.next_index;
-        self.switch_layer(now, self.get_layer_at(start_index, target_layer, cache));
+        self.layer = self.get_layer_at(start_index, target_layer, cache);
         let mut layers = self.get_layers();
         let max_length = (status.policy.pacing_rate * MAX_BATCH_DURATION_S).min(MAX_BATCH_LENGTH) as usize;
         let mut end_index = self.get_turn_end(now, status, cache);
@@ -349,7 +330,7 @@ impl FeedScheduler {
             }
             length = cache.get_length(start_index..end_index, layers);
         }
-        if self.first_keyframe_index.is_none() && (self.layer > 0 || now < self.resumption_deadline) {
+        if self.first_keyframe_index.is_none() && self.layer > 0 {
             let has_keyframe = |index: &u64| cache.get(*index).keyframe_layers.intersects(layers);
             self.first_keyframe_index = (start_index..end_index).find(has_keyframe);
             if self.first_keyframe_index.is_some() {
