@@ -502,6 +502,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-publisher-outage-at-egress-limit](bug-publisher-outage-at-egress-limit.md) | Video stays frozen after a publisher's outage at an egress limit (open) |
 | [bug-searches-fill-full-network](bug-searches-fill-full-network.md) | Searches kept a full network full |
 | [bug-video-returns-late](bug-video-returns-late.md) | Video returned late after a fault of its path |
+| [bug-paused-requests-deadlock-test](bug-paused-requests-deadlock-test.md) | A test of paused requests hung |
 
 ## Ground work for 0.4.0
 

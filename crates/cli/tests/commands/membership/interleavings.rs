@@ -16,6 +16,8 @@ use super::client::{connect_admin, start_cluster};
 
 /// More than any request has.
 const STEP_COUNT: usize = 80;
+/// A paused request keeps up to 5 of the 64 slots in its client's queue. With all cases on one client, none might be left.
+const CLIENT_COUNT: usize = 16;
 
 /// Polls `request` until it has waited `step_count` times. Returns its output if it ends before.
 async fn run_steps<F: Future>(mut request: Pin<&mut F>, mut step_count: usize) -> Option<F::Output> {
@@ -33,18 +35,22 @@ async fn is_valid(members: &Members, ticket: &TicketFile) -> bool {
         > members.admin().read_registers(ticket.channel, vec![ticket.subscriber]).await.unwrap()[0].revoked_serial
 }
 
-fn open_members(cluster: &crate::support::Cluster) -> Members {
-    let admin = connect_admin(cluster, "membership.key");
-    let channel = admin.get_channel("news");
-    Members::new(admin, channel, blindrelay_proto::UnixTime(blindrelay_net::get_now().wall.0 + 3600))
+fn open_clients(cluster: &crate::support::Cluster) -> [Members; CLIENT_COUNT] {
+    let expiry = blindrelay_proto::UnixTime(blindrelay_net::get_now().wall.0 + 3600);
+    std::array::from_fn(|_| {
+        let admin = connect_admin(cluster, "membership.key");
+        let channel = admin.get_channel("news");
+        Members::new(admin, channel, expiry)
+    })
 }
 
 #[tokio::test]
 async fn paused_renewal_returns_no_link_that_outlives_a_later_lapse() {
     let cluster = start_cluster(1);
-    let members = &open_members(&cluster);
+    let clients = &open_clients(&cluster);
     let run_case = async |step_count: usize| {
         let name = format!("m{step_count}@example.org");
+        let members = &clients[step_count % CLIENT_COUNT];
         let member = members.get_member(&name).unwrap();
         member.run_operation(SetStatus(Status::Lapsed, 100)).await.unwrap();
         let mut renewal = pin!(member.run_operation(SetStatus(Status::Active, 200)));
@@ -69,10 +75,11 @@ async fn paused_renewal_returns_no_link_that_outlives_a_later_lapse() {
 #[tokio::test]
 async fn paused_lapse_does_not_void_the_link_of_a_later_renewal() {
     let cluster = start_cluster(1);
-    let members = &open_members(&cluster);
+    let clients = &open_clients(&cluster);
     // The lapse runs to its end after this many steps of the renewal, or after all of them.
     let run_case = async |(step_count, renewal_step_count): (usize, usize)| {
         let name = format!("m{step_count}-{renewal_step_count}@example.org");
+        let members = &clients[step_count % CLIENT_COUNT];
         let member = members.get_member(&name).unwrap();
         member.run_operation(SetStatus(Status::Active, 100)).await.unwrap();
         let mut lapse = pin!(member.run_operation(SetStatus(Status::Lapsed, 200)));
@@ -101,9 +108,10 @@ async fn paused_lapse_does_not_void_the_link_of_a_later_renewal() {
 #[tokio::test]
 async fn paused_replacement_or_renewal_does_not_undo_a_removal() {
     let cluster = start_cluster(1);
-    let (members, admin) = (&open_members(&cluster), &connect_admin(&cluster, "administrator.key"));
+    let (clients, admin) = (&open_clients(&cluster), &connect_admin(&cluster, "administrator.key"));
     let run_case = async |(step_count, operation): (usize, _)| {
         let name = format!("m{step_count}-{}@example.org", operation == ReplaceLink(300));
+        let members = &clients[step_count % CLIENT_COUNT];
         let member = members.get_member(&name).unwrap();
         let status = if operation == ReplaceLink(300) { Status::Active } else { Status::Lapsed };
         member.run_operation(SetStatus(status, 200)).await.unwrap();
@@ -131,9 +139,10 @@ async fn paused_replacement_or_renewal_does_not_undo_a_removal() {
 #[tokio::test]
 async fn paused_replacement_is_no_lapse() {
     let cluster = start_cluster(1);
-    let members = &open_members(&cluster);
+    let clients = &open_clients(&cluster);
     let run_case = async |step_count: usize| {
         let name = format!("m{step_count}@example.org");
+        let members = &clients[step_count % CLIENT_COUNT];
         let member = members.get_member(&name).unwrap();
         member.run_operation(SetStatus(Status::Active, 100)).await.unwrap();
         let mut replacement = pin!(member.run_operation(ReplaceLink(200)));
