@@ -26,3 +26,4 @@ operators who know their cloud's ranges.
 
 **Tests.** `addresses_are_public_or_in_a_range_of_the_listed_relays`, `urls_have_the_first_address_or_the_domain_of_a_listed_relay`,
 `viewers_are_not_told_of_a_relay_that_has_never_answered_at_its_address` and `status_and_prometheus_use_no_tcp_at_an_address_where_the_relay_does_not_answer`.
+`shipped_configuration_refuses_a_redirect_and_an_oversized_response` runs Prometheus with the shipped file, and fails without any one of its three limits.

@@ -1,7 +1,8 @@
 //! The files of deploy/ in a real Prometheus. Without Prometheus the test is skipped, except in CI.
 
 use std::collections::BTreeSet;
-use std::net::{Ipv4Addr, UdpSocket};
+use std::io::{BufRead, BufReader, Write};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::path::Path;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
@@ -9,7 +10,7 @@ use std::time::Duration;
 use blindrelay_net::process::Signal;
 use serde_json::{Value, json};
 
-use crate::support::{Cluster, Node, Port, Process, fetch_path, is_tool_missing, wait_until};
+use crate::support::{Cluster, Node, Port, Process, Workspace, fetch_path, is_tool_missing, wait_until};
 
 const DEPLOY_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy");
 
@@ -33,13 +34,17 @@ impl Prometheus {
             "rule_files": [Path::new(DEPLOY_DIRECTORY).join("prometheus-rules.yml")],
             "scrape_configs": jobs.map(|(name, targets)| json!({ "job_name": name, "static_configs": [{ "targets": targets }] })),
         });
-        cluster.write_file("prometheus.yml", config.to_string());
+        Self::start_with_config(cluster, &config.to_string())
+    }
+
+    fn start_with_config(workspace: &Workspace, config: &str) -> Self {
+        workspace.write_file("prometheus.yml", config);
         let port = Port::reserve();
         let arguments = format!(
             "--config.file=prometheus.yml --storage.tsdb.path=data --web.listen-address=127.0.0.1:{}",
             port.number
         );
-        let process = Process::spawn(&mut cluster.create_command("prometheus", &arguments));
+        let process = Process::spawn(&mut workspace.create_command("prometheus", &arguments));
         process.wait_for_stderr("Server is ready");
         Self { process, port }
     }
@@ -144,6 +149,45 @@ fn every_query_has_data_and_each_failure_fires_its_alert() {
     ]);
     assert_eq!(fetch_path(metrics_port.number, "/health"), (503, "paused\n".to_owned()));
     assert_eq!(cluster.distributors[0].fetch_path("/health"), (503, "paused\n".to_owned()));
+}
+
+/// Answers every HTTP request with `head`, which starts at the status code, and `body`.
+fn start_metrics_mock(head: String, body: String) -> SocketAddr {
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    let address = listener.local_addr().unwrap();
+    std::thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+            _ = write!(stream, "HTTP/1.0 {head}\r\nContent-Type: text/plain; version=0.0.4\r\n\r\n{body}");
+        }
+    });
+    address
+}
+
+#[test]
+fn shipped_configuration_refuses_a_redirect_and_an_oversized_response() {
+    if is_tool_missing("prometheus") {
+        return;
+    }
+    let serve_body = |body: String| start_metrics_mock("200 OK".into(), body);
+    let format_samples = |count| (0..count).map(|index| format!("metric_{index} 1\n")).collect::<String>();
+    let valid_address = serve_body(format_samples(1));
+    let targets = [
+        ("valid", valid_address),
+        ("redirect", start_metrics_mock(format!("302 Found\r\nLocation: http://{valid_address}/"), String::new())),
+        ("many_bytes", serve_body("# A comment.\n".repeat(100_000) + &format_samples(1))),
+        ("many_samples", serve_body(format_samples(2001))),
+    ];
+    let workspace = Workspace::new();
+    std::fs::create_dir(workspace.get_path("blindrelay")).unwrap();
+    let groups = targets.map(|(name, address)| json!({ "targets": [address], "labels": { "mock": name } }));
+    workspace.write_file("blindrelay/targets.json", json!(groups).to_string());
+    let read_file = |name| std::fs::read_to_string(Path::new(DEPLOY_DIRECTORY).join(name)).unwrap();
+    workspace.write_file("prometheus-rules.yml", read_file("prometheus-rules.yml"));
+    let prometheus = Prometheus::start_with_config(&workspace, &read_file("prometheus.yml"));
+    prometheus.wait_for_data("count(up) == 4");
+    let samples = prometheus.run_query("up == 1");
+    assert_eq!(Vec::from_iter(samples.iter().map(|sample| &sample["metric"]["mock"])), ["valid"]);
 }
 
 #[test]
