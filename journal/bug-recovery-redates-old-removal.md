@@ -8,7 +8,15 @@
 
 **Fix.** An instance remembers the start time and writes it back, and a list compares the activation with it.
 
-**Limit.** If every instance has restarted and no `sync` has seen the renewal, nothing that survives orders the two, so the removal wins. The tester's script restarts the service, and still shows the fault.
-The modification time of the service's key would be such an order, but any copy changes it.
+That did not survive a restart of every instance, so each also stores the time in `membership.key.start`. The file holds only a value that the roster has had, with its channel and a checksum,
+so it cannot date a removal earlier than the roster did. A missing or damaged file leaves the later start, with which the removal wins.
 
-**Test.** `renewal_after_a_removal_without_a_time_survives_a_data_loss`. The same with `_and_a_restart` is expected to fail.
+| Option | Outcome |
+| --- | --- |
+| The modification time of the service's key | Rejected. Any copy changes it, and the key may be older than the last removal by 0.2.0 |
+| The time in the subscriber lists | Rejected. It helps only after a `sync` that follows the start, and needs a list format that 0.4.0 cannot read |
+| A file of each instance | Chosen. It costs one write in an instance's life |
+
+**Limit.** If the roster and the disks of all instances are lost together, and no `sync` has seen the renewal, nothing that survives orders the two events.
+
+**Tests.** `renewal_after_a_removal_without_a_time_survives_a_data_loss`, and the same with `_and_a_restart`.

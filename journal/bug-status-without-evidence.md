@@ -10,11 +10,20 @@ Found by models that tested the operator's tools and the core.
 
 The probes belong to the process and not to `DistributorNode`, so the simulator's traffic is unchanged.
 
-**Limits.** A monitor cannot notice a disk snapshot, since only the list shows it. It also reports a channel that was created after the loss, until that has had the same `sync`.
+**Limits.** A monitor cannot notice a disk snapshot, since only the list shows it.
 
 **Tests.** `monitor_reports_a_channel_until_it_has_recovered_from_a_data_loss`, `status_that_reaches_no_node_does_not_call_a_channel_offline` and
 `distributor_without_a_publisher_is_stalled_while_it_reaches_no_roster_or_no_relay`.
 
-**Open.** A model that tested the fix created a channel after a recovered loss. It has no record of a recovery either, so a monitor reports it (`monitor_does_not_report_a_channel_from_after_a_data_loss`).
-Letting `channel create` or a first issue write that record would be no fix. An operator whose list was lost with the roster runs the same commands on the same
-files, and there removed tickets do play. Only the operator can tell the two apart, with `sync --record-local-list`.
+## Channels from after the loss
+
+A model that tested the fix created a channel after a recovered loss. It has no record of a recovery either, so a monitor reported it. So did an administrator once the channel had a removal,
+because the list drops a removed ticket's serial.
+
+A record in the roster would be no fix: a second directory may create the same channel while the first one's list still has lost removals. The fact belongs to one list. So a list that gets its first
+history after a loss starts with that loss's gap serial, in a line outside the encrypted record. Earlier releases ignore the line, and drop it when they write, which only brings the report back.
+Whoever can forge the line can also delete the list, which silences `status` too.
+
+A list that was lost with the roster and created again looks the same. No file then knows of its removals, so [the recovery](../docs/operations.md#lost-databases) has the operator repeat them.
+
+**Tests.** `monitor_does_not_report_a_channel_from_after_a_data_loss` and `channel_from_after_a_data_loss_is_reported_only_after_the_next_loss`.

@@ -9,7 +9,8 @@ use blindrelay_client::admin::{Register, SubscriberState};
 use blindrelay_client::low_level::proto::codec;
 use blindrelay_client::store::{
     CredentialFile, CredentialList, Envelope, FormatError, InviteList, InviteRevocations, Kind, ManifestFile,
-    OrganizationKey, PrivateKey, Record, ShortTicket, StoredChannelSecret, SubscriberList, TicketFile, read_text,
+    OrganizationKey, PrivateKey, Record, ServiceStart, ShortTicket, StoredChannelSecret, SubscriberList, TicketFile,
+    read_text,
 };
 use blindrelay_client::{
     ChannelRoot, Entropy, Invite, PublicIdentity, Role, Serial, SubscriberId, Trust, UnixTime, ViewerAccess,
@@ -172,6 +173,11 @@ fn subscriber_samples_open() {
     assert_eq!(keyless.clone().into_access(Some(access.identity)).unwrap_err(), FormatError::KeyIncorrect);
     let access = keyless.into_access(Some(load_sample::<PrivateKey>().0)).unwrap();
     assert!(load_trust().verify(&access.ticket, WALL).is_ok());
+}
+
+#[test]
+fn service_start_sample_opens() {
+    assert_eq!(load_sample::<ServiceStart>().time, 1_799_611_710);
 }
 
 #[test]

@@ -8,6 +8,7 @@ use blindrelay_client::admin::MemberField::{
     self, Activation, AppliedLapse, ExpirySerial, GapSerial, InvertedStartTime, Lapse, Replacement,
 };
 use blindrelay_client::admin::{Admin, AdminError, Register, SubscriberState, get_removal_time};
+use blindrelay_client::store::ServiceStart;
 use blindrelay_proto::{Serial, StreamId, SubscriberId, TicketFile, UnixTime};
 use blindrelay_roster::register::get_clock_serial;
 use blindrelay_roster::tables::get_field_key;
@@ -51,6 +52,19 @@ impl Members {
     /// Returns the client of the roster.
     pub fn admin(&self) -> &Admin {
         &self.admin
+    }
+
+    /// Returns the earliest first start of the service that the roster has had, once a check has read it.
+    pub fn get_first_start(&self) -> Option<ServiceStart> {
+        let inverted_time = self.inverted_start_time.load(Relaxed);
+        (inverted_time > 0).then_some(ServiceStart { channel: self.channel, time: u32::MAX - inverted_time })
+    }
+
+    /// Restores a result of [`get_first_start`](Self::get_first_start), unless it is another channel's.
+    pub fn restore_first_start(&self, start: ServiceStart) {
+        if start.channel == self.channel {
+            self.inverted_start_time.fetch_max(u32::MAX - start.time, Relaxed);
+        }
     }
 
     /// Returns the member with the address `name`.

@@ -51,13 +51,15 @@ pub enum Kind {
     SubscriberList,
     /// The invites of a reporter.
     InviteList,
+    /// The time of a membership service's first start.
+    ServiceStart,
 }
 
 impl Kind {
     /// Returns the format version in which records of this kind are written. Every earlier version is read too.
     pub fn get_version(self) -> u32 {
         match self {
-            Self::OrganizationKey | Self::Key | Self::PublicKey | Self::KeylessTicket => 1,
+            Self::OrganizationKey | Self::Key | Self::PublicKey | Self::KeylessTicket | Self::ServiceStart => 1,
             Self::Invite | Self::InviteList => 2,
             Self::Credential | Self::Manifest | Self::Ticket | Self::SubscriberList => 3,
             Self::CredentialList => 4,

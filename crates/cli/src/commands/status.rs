@@ -239,7 +239,8 @@ async fn get_settled_status(session: &AdminSession, channel: Option<StreamId>) -
 async fn find_rollback(context: &Context, session: &AdminSession) -> Result<Option<String>> {
     let admin = &session.admin;
     for name in find_channel_names().unwrap_or_default() {
-        let (list, cause) = match SubscriberStore::for_credential(&session.credential, &name).load_optional() {
+        let store = SubscriberStore::for_credential(&session.credential, &name);
+        let (list, cause) = match store.load_optional() {
             Ok(None) => continue,
             Ok(Some(list)) => match count_lost_removals(admin, &list).await? {
                 0 => (Some(list), String::new()),
@@ -249,7 +250,8 @@ async fn find_rollback(context: &Context, session: &AdminSession) -> Result<Opti
             Err(cause) => (None, format!("{cause:#}")),
         };
         let gap_serial = admin.read_gap_serial().await?;
-        let may_predate_loss = list.as_ref().is_none_or(|list| has_ticket_before(list, gap_serial));
+        let may_predate_loss = store.read_first_gap_serial() < Some(gap_serial)
+            && list.as_ref().is_none_or(|list| has_ticket_before(list, gap_serial));
         if gap_serial > UPGRADE_GAP_SERIAL
             && may_predate_loss
             && !admin.list_holders(admin.get_channel(&name)).await?.is_complete

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context as _, Result};
 use blindrelay_carrier::create_tls_config;
 use blindrelay_client::admin::{Admin, AdminError};
-use blindrelay_client::store::{StagedFile, TicketShortener, read_text};
+use blindrelay_client::store::{Record, ServiceStart, StagedFile, TicketShortener, read_text};
 use blindrelay_membership::{Members, Service, Tokens, bind_listener, serve_connections};
 use blindrelay_net::get_now;
 use blindrelay_proto::{Credential, Entropy, Role, Signed};
@@ -90,6 +90,7 @@ impl MembershipCommand {
         if TicketShortener::new(members.admin().trust(), &credential).is_none() {
             context.output.print_warning(crate::commands::subscriber::LONG_LINK_WARNING);
         }
+        let start_file = StartFile::load(options.credential.with_added_extension("start"), &members);
         if !options.tokens.try_exists()? {
             create_token_file(&options.tokens)?;
         }
@@ -107,7 +108,7 @@ impl MembershipCommand {
             let result = tokio::select! {
                 () = serve_connections(listener, tls_config.map(Arc::new), service.clone(), descriptor_count) => Ok(()),
                 () = follow_tokens(&service, &options.tokens) => Ok(()),
-                result = report_health(&service, &credential, certificate.as_ref(), &metrics) => result,
+                result = report_health(&service, &credential, certificate.as_ref(), &metrics, start_file) => result,
                 () = signals.wait_for_signal() => Ok(()),
             };
             let _ = tokio::time::timeout(DRAIN_TIMEOUT, service.drain_requests()).await;
@@ -115,6 +116,33 @@ impl MembershipCommand {
             result
         };
         context.run_storing_manifests(&options.manifest, || service.members.admin().get_newest_trust(), serve).await
+    }
+}
+
+/// Keeps the service's first start across a restart during which the roster loses it. The service works without the file.
+struct StartFile {
+    path: PathBuf,
+    /// What was last read or written, even if that write failed.
+    start: Option<ServiceStart>,
+}
+
+impl StartFile {
+    fn load(path: PathBuf, members: &Members) -> Self {
+        match ServiceStart::load(&path) {
+            Ok(start) => members.restore_first_start(start),
+            Err(error) if error.is_not_found() => {}
+            Err(error) => warn!(%error, "the stored time of the first start is not used"),
+        }
+        Self { path, start: members.get_first_start() }
+    }
+
+    fn store_change(&mut self, members: &Members) {
+        let start = members.get_first_start();
+        if std::mem::replace(&mut self.start, start) != start
+            && let Some(Err(error)) = start.map(|start| start.save(&self.path))
+        {
+            warn!(%error, "the time of the first start is not stored; only removals by 0.2.0 or earlier need it");
+        }
     }
 }
 
@@ -155,6 +183,7 @@ async fn report_health(
     credential: &Signed<Credential>,
     certificate: Option<&CertificateMonitor>,
     metrics: &MetricsServer,
+    mut start_file: StartFile,
 ) -> Result<()> {
     let (admin, mut health) = (service.members.admin(), Health::Starting);
     loop {
@@ -164,6 +193,7 @@ async fn report_health(
             Err(error @ AdminError::Untrusted(_)) => return Err(error.into()),
             Err(_) => Health::Paused,
         };
+        start_file.store_change(&service.members);
         let expiry = (admin.get_newest_trust().verify_credential(credential, get_now().wall))
             .context("the membership credential is no longer valid")?
             .expiry;

@@ -242,7 +242,6 @@ fn administrator_without_a_lost_removal_sees_that_the_channel_has_not_recovered(
 }
 
 #[test]
-#[should_panic(expected = "removed tickets may play")]
 fn monitor_does_not_report_a_channel_from_after_a_data_loss() {
     let mut cluster = Cluster::start(1, 1);
     cluster.run_command("credential create monitor");
@@ -254,4 +253,21 @@ fn monitor_does_not_report_a_channel_from_after_a_data_loss() {
     cluster.run_command("subscriber add ada@example.org --channel later");
     let (exit_code, status) = cluster.run_to_exit("status --credential monitor.key");
     assert_eq!(exit_code, 0, "{}", status.get_stderr());
+}
+
+#[test]
+fn channel_from_after_a_data_loss_is_reported_only_after_the_next_loss() {
+    let mut cluster = Cluster::start(1, 1);
+    cluster.run_command("credential create monitor");
+    lose_database(&mut cluster, None);
+    wait_until(|| cluster.roster[0].fetch_path("/health").0 == 200, String::new);
+    ["ada", "ben"].iter().for_each(|name| issue_ticket(&cluster, "add", name));
+    remove_subscriber(&cluster, "ada");
+    let commands = ["status", "status --credential monitor.key"];
+    commands.iter().for_each(|command| _ = cluster.run_command(command));
+
+    lose_database(&mut cluster, None);
+    wait_until(|| cluster.roster[0].fetch_path("/health").0 == 200, String::new);
+    issue_ticket(&cluster, "add", "cy");
+    commands.iter().for_each(|command| cluster.assert_failure(command, 3, "--record-local-list"));
 }

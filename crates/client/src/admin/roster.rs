@@ -15,9 +15,9 @@ use super::{AdminError, MemberField};
 use crate::sdk::driver::{Driven, Driver, QueuedEvent};
 use crate::{CarrierEvent, Error, NetworkOptions};
 
-/// The longest that an issue waits for the Unix time to reach a serial. A larger lead comes from a wrong clock.
+/// The longest that an issue, or a removal from a fast clock, waits for the Unix time to reach a serial. A larger lead comes from a wrong clock.
 const MAX_SERIAL_LEAD: Duration = Duration::from_secs(30);
-/// The same for a removal, whose serial is ahead if it repeats one of the same second.
+/// The same for a removal whose serial is ahead because it repeats one of the same second.
 const MAX_REMOVAL_LEAD: Duration = Duration::from_secs(2);
 /// How far a removal's serial may be ahead of the roster's time, which bounds the delay of a readmission.
 const MAX_CLOCK_LEAD_S: u64 = 24 * 3600;
@@ -283,6 +283,8 @@ impl RosterClient {
             return Err(AdminError::ClockMismatch);
         }
         let max_serial = registers.values().map(|register| register.revoked_serial).max().unwrap_or_default();
+        // An event that follows the confirmation must be later than the removal, which a fast clock has dated ahead.
+        self.wait_for_serial(clock_serial, MAX_SERIAL_LEAD).await?;
         self.wait_for_removal_serial(max_serial).await?;
         registers.extend(removed_activations);
         Ok(registers)

@@ -22,6 +22,7 @@ mod list_formats;
 mod lists;
 mod manifest;
 mod redaction;
+mod service_start;
 mod staging;
 
 use std::path::Path;
@@ -45,6 +46,7 @@ pub use keys::{CredentialFile, OrganizationKey, PrivateKey};
 pub use lists::{CredentialEntry, CredentialList, InviteList, ListedTicket, SubscriberEntry, SubscriberList};
 pub use manifest::{ManifestFile, save_applied_trust, save_trust};
 pub use redaction::{contains_secret, redact_secrets};
+pub use service_start::ServiceStart;
 pub use staging::{DirectoryLock, StagedFile, resolve_link};
 
 use self::envelope::encode_record;

@@ -105,6 +105,10 @@ impl Observer for Printer {
             }
             Warning::Rollback(removal_count) => describe_rollback(&self.list, removal_count),
             Warning::RollbackRepaired => "restored the removals that the local list records".to_owned(),
+            Warning::FastClock(lead) => format!(
+                "this host's clock is {} s ahead of the roster's, so the removal outranks renewals for that long; correct the wrong clock",
+                lead.as_secs()
+            ),
             Warning::RenewalsUnconfirmed(cause) => {
                 format!("the tickets were written, but other directories may list their holders as unverified: {cause}")
             }

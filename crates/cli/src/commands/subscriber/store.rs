@@ -3,7 +3,7 @@
 use anyhow::Result;
 use blindrelay_client::admin::{Admin, ChannelAdmin, ListFile, ListStore};
 use blindrelay_client::store::{CredentialFile, ListKey, SubscriberList};
-use blindrelay_proto::VerifyingKey;
+use blindrelay_proto::{Serial, VerifyingKey};
 
 pub use super::list_paths::{find_channel_names, get_list_path};
 pub use super::messages::create_unknown_channel_error;
@@ -26,6 +26,11 @@ impl SubscriberStore {
     pub fn load_optional(&self) -> Result<Option<SubscriberList>> {
         let stored = self.0.load_list().map_err(|error| convert_error(error, &self.0.create_empty_list()))?;
         Ok(stored.map(|stored| stored.list))
+    }
+
+    /// See [`ListFile::read_first_gap_serial`].
+    pub fn read_first_gap_serial(&self) -> Option<Serial> {
+        self.0.read_first_gap_serial()
     }
 
     /// Reads the list, which must exist.

@@ -154,14 +154,29 @@ fn event_time_is_compared_with_the_rosters_clock() {
 fn renewal_undoes_an_earlier_removal_from_a_fast_clock() {
     let failure = "the command's clock offset has outranked a later renewal";
     assert!(!is_tool_missing("faketime"), "not tested without faketime: {failure}");
+    assert_eq!(renew_after_fast_removal(600).0, "active", "{failure}");
+}
+
+#[test]
+fn renewal_undoes_an_earlier_removal_from_a_clock_that_is_seconds_ahead() {
+    if !is_tool_missing("faketime") {
+        let (status, warnings) = renew_after_fast_removal(8);
+        assert_eq!(status, "active");
+        assert!(warnings.contains("s ahead of the roster's"), "{warnings}");
+    }
+}
+
+/// Returns the status after a renewal that follows a removal by a command whose clock is `offset_s` ahead, and
+/// that command's standard error.
+fn renew_after_fast_removal(offset_s: i64) -> (String, String) {
     let cluster = start_cluster(1);
     let service = Instance::start(&cluster, "");
     service.set_status("ada", "active", 100);
-    let mut command = cluster.create_command("env", &format_clock_variables(&cluster, 600));
+    let mut command = cluster.create_command("env", &format_clock_variables(&cluster, offset_s));
     command.args([BINARY, "subscriber", "remove", "ada@example.org", "--channel", "news"]);
-    Process::spawn(&mut command).assert_exit(0);
-    let event_time = blindrelay_net::get_now().wall.0 + 3;
-    assert_eq!(service.set_status("ada", "active", event_time), "active", "{failure}");
+    let mut removal = Process::spawn(&mut command);
+    removal.assert_exit(0);
+    (service.set_status("ada", "active", blindrelay_net::get_now().wall.0 + 3), removal.get_stderr())
 }
 
 #[test]

@@ -208,7 +208,6 @@ fn renewal_after_a_removal_without_a_time_survives_a_data_loss() {
 }
 
 #[test]
-#[should_panic(expected = "the renewal is refused")]
 fn renewal_after_a_removal_without_a_time_survives_a_data_loss_and_a_restart() {
     assert_renewal_outranks_undated_removal(true);
 }

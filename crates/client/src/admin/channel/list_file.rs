@@ -1,15 +1,20 @@
 //! A subscriber list in a file.
 
+use std::fs::File;
+use std::io::Read;
 use std::path::PathBuf;
 
-use blindrelay_proto::VerifyingKey;
+use blindrelay_proto::{Serial, VerifyingKey};
 
 use super::error::{ChannelError, Result};
+use super::migration::UPGRADE_GAP_SERIAL;
 use super::store::{ListStore, StoredList, UpdateOptions};
 use crate::store::{DirectoryLock, Envelope, FileError, FormatError, ListKey, Record, StagedFile, SubscriberList};
 
 /// The most characters that a delivery adds to the list: 40 bytes in Base32, for an expiry, a ticket and a register.
 const MAX_DELIVERY_LENGTH: usize = 64;
+/// Starts the unencrypted first line of a list whose history began after a data loss. The gap serial of that loss follows.
+const FIRST_GAP_PREFIX: &str = "first gap serial ";
 
 /// The subscriber list of one channel in a file, which is encrypted under the key that all administrators share.
 pub struct ListFile {
@@ -24,6 +29,19 @@ impl ListFile {
     pub fn new(path: PathBuf, organization: VerifyingKey, channel_name: &str, key: ListKey) -> Self {
         Self { path, organization, channel_name: channel_name.to_owned(), key }
     }
+
+    /// Returns the gap serial of the latest data loss that is known to precede every ticket and removal in the list.
+    /// It needs no key.
+    pub fn read_first_gap_serial(&self) -> Option<Serial> {
+        let mut head = [0; 32];
+        File::open(&self.path).ok()?.read_exact(&mut head).ok()?;
+        let line = str::from_utf8(&head).ok()?.lines().next()?;
+        line.strip_prefix(FIRST_GAP_PREFIX)?.parse().ok().map(Serial)
+    }
+}
+
+fn has_history(list: &SubscriberList) -> bool {
+    !list.registers.is_empty() || list.entries.values().any(|entry| entry.expiry.is_some() || entry.is_removed)
 }
 
 impl ListStore for ListFile {
@@ -58,8 +76,13 @@ impl ListStore for ListFile {
             Some(stored) if stored.is_authenticated || options.accepts_unauthenticated => stored.list,
             Some(_) => return Err(ChannelError::UnauthenticatedList(self.channel_name.clone())),
         };
+        let had_history = has_history(&list);
         change(&mut list);
-        let text = list.to_sealed_text(&self.key);
+        let first_gap_serial = if had_history { self.read_first_gap_serial() } else { Some(list.gap_serial) };
+        let mut text = list.to_sealed_text(&self.key);
+        if let Some(serial) = first_gap_serial.filter(|serial| *serial > UPGRADE_GAP_SERIAL) {
+            text.insert_str(0, &format!("{FIRST_GAP_PREFIX}{}\n", serial.0));
+        }
         let reserved_count =
             list.entries.values().filter(|entry| options.reserves_deliveries && entry.is_undelivered).count();
         StagedFile::check_line_length(&self.path, text.len() + reserved_count * MAX_DELIVERY_LENGTH)?;

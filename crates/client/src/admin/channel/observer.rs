@@ -1,5 +1,7 @@
 //! What an operation reports while it runs.
 
+use std::time::Duration;
+
 use super::error::ChannelError;
 use crate::admin::AdminError;
 
@@ -41,6 +43,8 @@ pub enum Warning {
     Rollback(usize),
     /// The removals of [`Rollback`](Self::Rollback) are restored.
     RollbackRepaired,
+    /// This host's clock is this far ahead of the roster's, and has dated a removal.
+    FastClock(Duration),
     /// The roster does not show that the tickets were delivered, so other lists may show their holders as unverified.
     RenewalsUnconfirmed(AdminError),
     /// The subscriber with this name was removed once, so the new ticket is not for the listed public key.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use blindrelay_net::get_now;
 use blindrelay_proto::SubscriberId;
 
 use super::error::Outcome::RemovalUnconfirmed;
@@ -139,6 +140,11 @@ pub(super) async fn remove_names<'a>(
         let registers = admin.remove_pseudonyms_above(channel, batch, listed_registers).await;
         removals.registers.extend(registers.with_outcome(RemovalUnconfirmed)?);
         report_progress(batch.len());
+    }
+    drop(report_progress);
+    let lead_s = get_now().wall.0.saturating_sub(admin.get_roster_time().await.with_outcome(RemovalUnconfirmed)?.0);
+    if lead_s > 0 && !ids.is_empty() {
+        observer.handle_warning(Warning::FastClock(Duration::from_secs(lead_s)));
     }
     Ok(removals)
 }
