@@ -516,4 +516,6 @@ fn tags_and_fields_of_a_later_release_are_ignored() {
     assert_eq!(endpoint.counters().get("unknown_message"), 1);
     let greeting = Greeting { supply: Supply::Stalled, poll_interval_ms: 700, ..Greeting::default() };
     assert_eq!(Greeting::decode(&[greeting.encode(), vec![7]].concat()), greeting);
+    // A later field follows `key_stream_header`, whose absence is then encoded as 0.
+    assert_eq!(Greeting::decode(&[greeting.encode(), vec![0, 7]].concat()), greeting);
 }
