@@ -64,6 +64,15 @@ fn real_networks_passes() {
     assert_seeds_pass(&Scenario::parse(REAL_NETWORKS).unwrap(), 2, simulate_without_rate_limited_miss);
 }
 
+/// About one seed of 20 fails. The search starts with the seeds of [`real_networks_passes`], so it bounds their misses too.
+#[test]
+#[should_panic(expected = "P5 is violated")]
+fn video_returns_within_3_s_on_real_networks() {
+    let first_seed = Scenario::parse(REAL_NETWORKS).unwrap().seed;
+    KnownMiss { max_wait_ms: 11_500, max_count: 6 }
+        .assert_p5_holds(first_seed..=first_seed + 159, |seed| simulate_seed(REAL_NETWORKS, seed));
+}
+
 #[test]
 fn fixed_keyframes_passes() {
     assert_scenario_passes("fixed-keyframes", 2);
