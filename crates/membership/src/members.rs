@@ -5,7 +5,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 
 use blindrelay_client::admin::MemberField::{
-    self, Activation, AppliedLapse, ExpirySerial, GapSerial, InvertedStartTime, Lapse, Replacement,
+    self, Activation, AppliedLapse, ExpirySerial, GapSerial, InvertedStartTime, Lapse, LegacyOwnSerial,
+    ReadmittedSerial, Replacement,
 };
 use blindrelay_client::admin::{Admin, AdminError, Register, SubscriberState, get_removal_time};
 use blindrelay_client::store::ServiceStart;
@@ -26,7 +27,7 @@ pub enum Outcome {
     Unrecorded,
     /// The member has no activation, and the roster has lost the expiry that would limit a link.
     ExpiryLost,
-    /// The member has lapsed or was removed, or has no event and only expired tickets.
+    /// The member has lapsed or was removed, or has no event and only expired or void tickets.
     Lapsed,
     /// The member's ticket.
     Active(Box<TicketFile>),
@@ -231,8 +232,13 @@ impl Member<'_> {
         if matches!(operation, Operation::ReplaceLink(_)) && is_valid(current_expiry) {
             self.write_entries(&[ExpirySerial.create_entry(next_serial.0)]).await?;
         }
+        // A revoked administrator's renewal leaves the earlier limit, unless a removal has ended that.
+        let keeps_earlier_limit = current_expiry == Some(UnixTime(0))
+            && [0, record.get_value(ReadmittedSerial), record.get_value(LegacyOwnSerial)]
+                .contains(&(next_serial.0 - 1));
+        let expiry =
+            if keeps_earlier_limit { replaced_expiry.or(current_expiry) } else { current_expiry.or(replaced_expiry) };
         // While the ticket is valid, a member keeps getting the link that the release 0.4.0 has handed out.
-        let expiry = current_expiry.or(replaced_expiry);
         let keeps_link = operation == Operation::GetLink && (expiry.is_none() || is_valid(expiry));
         Ok(expiry.max(link_expiry.filter(|_| keeps_link)))
     }

@@ -268,6 +268,26 @@ fn reissue_does_not_return_to_a_key_that_another_directory_has_changed() {
 }
 
 #[test]
+fn reissue_after_a_data_loss_does_not_return_to_a_replaced_key() {
+    use crate::recovery::{issue_ticket, lose_database, record_local_list};
+    let mut cluster = Cluster::start(1, 1);
+    let other = cluster.copy_files();
+    let keys = ["old", "new"].map(|name| cluster.run_command(&format!("key create {name}.key")).trim().to_owned());
+    for (name, second_key) in [("ada", &keys[1]), ("ben", &keys[0])] {
+        issue_ticket(&cluster, &format!("add --public-key {}", keys[0]), name);
+        issue_ticket(&other, &format!("add --reissue --public-key {second_key}"), name);
+    }
+    lose_database(&mut cluster, None);
+    [&other, &cluster].iter().for_each(|workspace| _ = record_local_list(workspace, "ada ben"));
+    const REISSUE: &str = "subscriber add ada@example.org --channel news --reissue";
+    cluster.assert_failure(REISSUE, 2, "--public-key");
+    issue_ticket(&cluster, "add --reissue", "ben-2");
+    other.run_command(&format!("{REISSUE} --public-key {}", keys[1]));
+    other.run_command(REISSUE);
+    cluster.assert_failure(REISSUE, 2, "--public-key");
+}
+
+#[test]
 fn malformed_address_in_an_unselected_row_stops_a_removal() {
     let cluster = Cluster::start(1, 1);
     cluster.run_command("subscriber add ada@example.org --channel news");

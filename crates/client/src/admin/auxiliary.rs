@@ -9,8 +9,8 @@ use blindrelay_roster::tables::{Table, get_issuer_id};
 use blindrelay_roster::{Register, SubscriberState};
 use futures_util::future::try_join_all;
 
-use super::AdminError;
 use super::roster::RosterClient;
+use super::{AdminError, MemberField};
 
 /// A member of every set that is not empty. Reading it is faster than the listing of an empty set.
 const SENTINEL: SubscriberId = SubscriberId([0; 16]);
@@ -120,7 +120,8 @@ impl RosterClient {
         self.merge_registers(timeout, Table::OwnKeys.get_id(channel), entries).await
     }
 
-    /// Returns whether [`record_own_keys`](Self::record_own_keys) has reached the next serial of each of `subscribers`.
+    /// Returns whether [`record_own_keys`](Self::record_own_keys) has reached the next serial of each of `subscribers`,
+    /// or only the membership service has revoked a serial since.
     pub async fn check_own_keys(
         &self,
         timeout: Duration,
@@ -129,7 +130,20 @@ impl RosterClient {
     ) -> Result<Vec<bool>, AdminError> {
         let ids = subscribers.iter().map(|(id, _)| *id).collect();
         let values = self.read_registers(timeout, Table::OwnKeys.get_id(channel), ids).await?;
-        Ok(subscribers.into_iter().zip(values).map(|((_, serial), value)| value.revoked_serial >= serial).collect())
+        let get_key_serial = |index: usize| values[index].revoked_serial;
+        let mut results = Vec::from_iter((0..values.len()).map(|index| get_key_serial(index) >= subscribers[index].1));
+        let indices =
+            Vec::from_iter((0..values.len()).filter(|index| !results[*index] && get_key_serial(*index).0 > 0));
+        let ids = Vec::from_iter(indices.iter().map(|index| subscribers[*index].0));
+        let (readmissions, records) = tokio::try_join!(
+            self.read_field(timeout, channel, MemberField::ReadmittedSerial, ids.clone()),
+            self.read_field(timeout, channel, MemberField::RemovalRecord, ids)
+        )?;
+        for (index, (readmission, record)) in indices.into_iter().zip(readmissions.into_iter().zip(records)) {
+            results[index] =
+                readmission.get_next_serial() == subscribers[index].1 && record.revoked_serial < get_key_serial(index);
+        }
+        Ok(results)
     }
 
     /// Records that each of `keys` is its subscriber's current own key.
@@ -148,15 +162,38 @@ impl RosterClient {
         self.merge_registers(timeout, Table::OwnKeys.get_id(channel), entries.collect()).await
     }
 
-    /// Returns whether [`record_current_keys`](Self::record_current_keys) has replaced each of `keys` with another.
+    /// Records that a list has each of `keys` as its subscriber's own key.
+    pub async fn record_listed_keys(
+        &self,
+        timeout: Duration,
+        channel: StreamId,
+        keys: &[(SubscriberId, PublicIdentity)],
+    ) -> Result<(), AdminError> {
+        let entries = keys.iter().flat_map(create_listed_key_entries).collect();
+        self.merge_registers(timeout, Table::OwnKeys.get_id(channel), entries).await
+    }
+
+    /// Returns whether [`record_current_keys`](Self::record_current_keys) may have replaced each of `keys` with another.
+    /// For a key without that record, or whose element of `loss_flags` says that it predates a data loss, any other key of
+    /// [`record_listed_keys`](Self::record_listed_keys) may be the newer one.
     pub async fn check_replaced_keys(
         &self,
         timeout: Duration,
         channel: StreamId,
         keys: &[(SubscriberId, PublicIdentity)],
+        loss_flags: &[bool],
     ) -> Result<Vec<bool>, AdminError> {
-        let values = self.read_key_versions(timeout, channel, keys).await?;
-        Ok(keys.iter().zip(values).map(|((_, key), value)| value > 0 && !has_fingerprint(value, key)).collect())
+        let (ids, own_values): (_, Vec<_>) = keys.iter().flat_map(create_listed_key_entries).unzip();
+        let (versions, values) = tokio::try_join!(
+            self.read_key_versions(timeout, channel, keys),
+            self.read_registers(timeout, Table::OwnKeys.get_id(channel), ids)
+        )?;
+        let is_replaced = |(index, version): (usize, u32)| {
+            let has_other_key = [2 * index, 2 * index + 1].iter().any(|index| values[*index] > own_values[*index]);
+            (version > 0 && !has_fingerprint(version, &keys[index].1))
+                || (has_other_key && (version == 0 || loss_flags[index]))
+        };
+        Ok(versions.into_iter().enumerate().map(is_replaced).collect())
     }
 
     async fn read_key_versions(
@@ -308,6 +345,14 @@ impl RosterClient {
 
 fn get_version_key(id: SubscriberId) -> SubscriberId {
     SubscriberId(truncate(&hash_parts("blindrelay own key version", &[&id.0])))
+}
+
+/// Returns the entries for the highest fingerprint and the highest complement of one. Any other key raises one of them.
+fn create_listed_key_entries((id, key): &(SubscriberId, PublicIdentity)) -> [(SubscriberId, Register); 2] {
+    let fingerprint = get_fingerprint(key);
+    [(0, fingerprint), (1, fingerprint ^ FINGERPRINT_MASK)].map(|(number, value)| {
+        (SubscriberId(truncate(&hash_parts("blindrelay listed own key", &[&id.0, &[number]]))), create_value(value))
+    })
 }
 
 fn get_fingerprint(key: &PublicIdentity) -> u32 {

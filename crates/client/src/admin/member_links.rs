@@ -1,5 +1,7 @@
 //! The steps of an issue and a removal that the membership service takes one at a time.
 
+use std::collections::BTreeSet;
+
 use blindrelay_proto::{Serial, StreamId, SubscriberId, TicketFile, UnixTime};
 use blindrelay_roster::tables::get_issuer_id;
 
@@ -75,6 +77,7 @@ impl Admin {
 
     /// Returns, to a membership service, the latest recorded expiries for each of `subscribers`, given with a next serial:
     /// that of the administrators' tickets, and that of the links which services of the release 0.4.0 recorded like tickets.
+    /// A ticket of a revoked administrator has the expiry 0.
     pub async fn read_ticket_expiries(
         &self,
         channel: StreamId,
@@ -83,11 +86,17 @@ impl Admin {
         let issuers = self.roster.list_issuers(self.timeout, channel).await?.into_iter();
         let (services, administrators): (Vec<_>, Vec<_>) = issuers
             .partition(|(issuer, link_expiry)| link_expiry.0 > 0 || *issuer == get_issuer_id(self.get_signing_key()));
+        let revoked_issuers = BTreeSet::from_iter(self.get_newest_trust().list_revoked_keys().map(get_issuer_id));
+        let (revoked, administrators): (Vec<_>, Vec<_>) =
+            administrators.into_iter().partition(|(issuer, _)| revoked_issuers.contains(issuer));
         let read_expiries = async |issuers| {
             let renewals = self.roster.read_issuer_renewals(self.timeout, channel, issuers, subscribers).await?;
             Ok::<_, AdminError>(renewals.into_iter().map(|renewal| renewal.expiry.max(renewal.unconfirmed_expiry)))
         };
-        let (tickets, links) = tokio::try_join!(read_expiries(&administrators), read_expiries(&services))?;
+        let (tickets, void_tickets, links) =
+            tokio::try_join!(read_expiries(&administrators), read_expiries(&revoked), read_expiries(&services))?;
+        let tickets =
+            tickets.zip(void_tickets).map(|(expiry, void_expiry)| expiry.or(void_expiry.map(|_| UnixTime(0))));
         Ok(tickets.zip(links).collect())
     }
 }

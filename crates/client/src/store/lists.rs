@@ -110,7 +110,7 @@ impl SubscriberList {
         let Some(entry) = self.entries.get_mut(&normalize_subscriber_name(name)) else { return };
         // An entry of an earlier format has no tickets. Its serial is at most the next one of the previous register.
         let implied_serial = (previous != Register::default()).then(|| previous.get_next_serial());
-        let max_serial = entry.tickets.iter().map(|ticket| ticket.serial).max().or(implied_serial);
+        let max_serial = entry.find_max_serial().or(implied_serial);
         entry.tickets.retain(|ticket| ticket.serial > register.revoked_serial);
         if is_removed || entry.is_removed || max_serial.is_some_and(|serial| serial <= register.revoked_serial) {
             entry.expiry = entry.expiry.filter(|_| is_removed);
@@ -168,6 +168,10 @@ pub struct SubscriberEntry {
 }
 
 impl SubscriberEntry {
+    pub(crate) fn find_max_serial(&self) -> Option<Serial> {
+        self.tickets.iter().map(|ticket| ticket.serial).max()
+    }
+
     /// Adds a [`ListedTicket`] to `tickets`, unless its issuer has one there with a later expiry.
     pub fn record_ticket(&mut self, serial: Serial, expiry: UnixTime, issuer_index: usize) {
         let replaced = self.tickets.extract_if(.., |ticket| ticket.issuer_index == issuer_index);

@@ -282,3 +282,26 @@ fn readmitted_member_survives_a_replacement_and_a_rollback() {
     assert!(is_link_admitted_now(&cluster, &service.get_link("ada").unwrap()));
     assert!(!is_link_admitted_now(&cluster, &cluster.read_file("ada")), "the replaced ticket plays");
 }
+
+#[test]
+fn resent_activation_does_not_make_a_reissue_drop_the_own_key() {
+    const REISSUE: &str = "subscriber add ada@example.org --channel news --reissue";
+    for is_list_first in [true, false] {
+        let mut cluster = start_cluster(1);
+        let service = Instance::start(&cluster, "");
+        let key = cluster.run_command("key create own.key");
+        issue_ticket(&cluster, &format!("add --public-key {}", key.trim()), "ada");
+        lose_database(&mut cluster, None);
+        if is_list_first {
+            record_local_list(&cluster, "ada");
+        }
+        service.set_status("ada", "active", 100);
+        record_local_list(&cluster, "ada");
+        cluster.assert_failure(REISSUE, 2, "--public-key");
+
+        remove_subscriber(&cluster, "ada");
+        issue_ticket(&cluster, "readmit", "ada-2");
+        service.replace_link("ada", 200).unwrap();
+        cluster.run_command(REISSUE);
+    }
+}

@@ -83,6 +83,27 @@ fn link_without_an_event_ends_with_the_subscribers_ticket() {
 }
 
 #[test]
+fn ticket_of_a_revoked_administrator_gives_no_link() {
+    let cluster = start_cluster(1);
+    let service = Instance::start(&cluster, "");
+    cluster.run_command("credential create administrator --name second");
+    let names = ["ada", "ben"];
+    names.iter().for_each(|name| issue_ticket(&cluster, "add --valid-for 1h", name));
+    let expiries = names.map(|name| service.get_link_expiry(name));
+    service.replace_link("ben", 100).unwrap();
+    for name in ["ada-2", "ben-2", "cy"] {
+        issue_ticket(&cluster, "add --reissue --credential second.key", name);
+    }
+    cluster.run_command("credential revoke second");
+    cluster.run_command("manifest push");
+    wait_until(|| service.get_link("cy") == Err("member_lapsed".into()), || "the ticket gives a link".into());
+    assert_eq!(service.replace_link("cy", 100), Err("member_lapsed".into()));
+    assert_eq!(names.map(|name| service.get_link_expiry(name)), expiries);
+    issue_ticket(&cluster, "add --reissue", "cy-2");
+    assert!(service.get_link("cy").is_ok());
+}
+
+#[test]
 fn renewals_and_replacements_add_no_entries() {
     let cluster = start_cluster(1);
     let service = Instance::start(&cluster, "");

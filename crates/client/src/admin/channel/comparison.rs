@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeSet, HashSet};
 
-use blindrelay_proto::{Serial, SubscriberId};
+use blindrelay_proto::{PublicIdentity, Serial, SubscriberId};
 
 use super::migration::{Suspensions, UPGRADE_GAP_SERIAL, apply_migrated_removal};
 use super::overridden::{apply_service_readmissions, find_overridden_ids, find_replaced_ids};
@@ -16,7 +16,7 @@ use crate::store::{SubscriberEntry, SubscriberList};
 
 /// Returns the serial of a ticket of `entry` that took a gap serial, unless it may be a readmission since the latest loss.
 fn find_gap_issue(entry: Option<&SubscriberEntry>, listed: Register, stored_gap_serial: Serial) -> Option<Serial> {
-    let serial = entry.filter(|entry| !entry.is_removed)?.tickets.iter().map(|ticket| ticket.serial).max()?;
+    let serial = entry.filter(|entry| !entry.is_removed)?.find_max_serial()?;
     let may_be_readmission = listed.revoked_serial > Serial(0) && serial == stored_gap_serial;
     (serial > listed.get_next_serial() && !may_be_readmission).then_some(serial)
 }
@@ -34,8 +34,10 @@ pub struct Comparison {
     pub replaced_ids: BTreeSet<SubscriberId>,
     /// The list's tickets that took the gap serial, and that a restored removal therefore does not void.
     gap_issues: Vec<(SubscriberId, Serial)>,
-    /// The next serial of each subscriber whose own key the list has.
+    /// The next serial of each subscriber whose own key the list has, or the serial of its ticket if that is void.
     own_keys: Vec<(SubscriberId, Serial)>,
+    /// Those keys, unless their tickets are void.
+    listed_keys: Vec<(SubscriberId, PublicIdentity)>,
 }
 
 impl Comparison {
@@ -55,6 +57,7 @@ impl Comparison {
         let mut offset = 0;
         let mut suspensions = Suspensions::default();
         let (mut gap_issues, mut own_keys, mut uncovered_indices) = (Vec::new(), Vec::new(), Vec::new());
+        let mut listed_keys = Vec::new();
         for (name, ids) in names.iter().zip(id_groups) {
             let entry = list.find_entry(name.as_ref());
             let stored = &registers[offset..][..ids.len()];
@@ -78,7 +81,12 @@ impl Comparison {
                     uncovered_indices.push(records.len());
                 }
             }
-            own_keys.extend(record.find_listed_key(entry).map(|_| (record.id, record.register.get_next_serial())));
+            if let Some(key) = record.find_listed_key(entry) {
+                own_keys.push((record.id, record.register.get_next_serial()));
+                listed_keys.push((record.id, key));
+            } else if let Some(entry) = entry.filter(|entry| entry.public_key.is_some()) {
+                own_keys.extend(entry.find_max_serial().map(|serial| (record.id, serial)));
+            }
             records.push(record);
             offset += ids.len();
         }
@@ -115,7 +123,16 @@ impl Comparison {
         let replaced_ids = find_replaced_ids(admin, channel, voided).await?;
         let is_recovery_pending =
             gap_serial > UPGRADE_GAP_SERIAL && admin.read_recovered_serial(channel).await? < gap_serial;
-        Ok(Self { records, gap_serial, is_recovery_pending, suspensions, replaced_ids, gap_issues, own_keys })
+        Ok(Self {
+            records,
+            gap_serial,
+            is_recovery_pending,
+            suspensions,
+            replaced_ids,
+            gap_issues,
+            own_keys,
+            listed_keys,
+        })
     }
 
     /// Applies every [`Repair::Merge`], restores the aliases, and writes what is decided about suspended tickets.
@@ -124,10 +141,13 @@ impl Comparison {
         let aliases = self.records.iter().filter(|record| record.has_lost_alias).flat_map(|record| &record.aliases);
         let registers = merged.map(|record| (record.id, record.register)).chain(aliases.copied()).collect();
         admin.restore_gap_issues(list.get_channel(), self.gap_issues.clone()).await?;
-        match admin.roster.record_own_keys(admin.timeout, list.get_channel(), self.own_keys.clone()).await {
+        match tokio::try_join!(
+            admin.roster.record_own_keys(admin.timeout, list.get_channel(), self.own_keys.clone()),
+            admin.roster.record_listed_keys(admin.timeout, list.get_channel(), &self.listed_keys)
+        ) {
             // The removals of a synchronization must succeed on a full roster.
             Err(error) if error.is_roster_full() => {}
-            result => result?,
+            result => _ = result?,
         }
         self.suspensions.write_decisions(admin, list.get_channel()).await?;
         admin.restore_registers(list.get_channel(), self.gap_serial, registers).await

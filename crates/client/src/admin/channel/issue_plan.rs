@@ -2,9 +2,11 @@
 
 use super::comparison::Comparison;
 use super::error::{ChannelError, Outcome, Result, WithOutcome};
+use super::migration::UPGRADE_GAP_SERIAL;
 use super::session::ChannelAdmin;
 use super::standing::Standing;
 use crate::admin::Subscriber;
+use crate::store::SubscriberEntry;
 
 /// A subscriber with its index in the argument of the function that planned the issue.
 pub(super) type Recipient<'a> = (usize, &'a Subscriber);
@@ -82,7 +84,8 @@ async fn read_standings(
     channel.require_list()?;
     channel.check_authentication().await?;
     let (admin, list) = (channel.admin, &channel.list);
-    let records = Comparison::read_records(admin, list, members).await.with_outcome(Outcome::NoTicket)?.records;
+    let Comparison { records, gap_serial, .. } =
+        Comparison::read_records(admin, list, members).await.with_outcome(Outcome::NoTicket)?;
     let is_unchecked = |index: &usize| {
         let standing = records[*index].standing;
         (standing == Standing::Undelivered || (standing == Standing::Active && is_reissue))
@@ -92,9 +95,14 @@ async fn read_standings(
     let (listed, unlisted): (Vec<_>, Vec<_>) =
         (0..records.len()).filter(is_unchecked).partition(|index| find_key(*index).is_some());
     let keys = Vec::from_iter(listed.iter().filter_map(|index| Some((records[*index].id, find_key(*index)?))));
+    let predates_loss = |index: &usize| {
+        let max_serial = list.find_entry(&members[*index].name).and_then(SubscriberEntry::find_max_serial);
+        gap_serial > UPGRADE_GAP_SERIAL && max_serial < Some(gap_serial)
+    };
+    let loss_flags = Vec::from_iter(listed.iter().map(predates_loss));
     let subscribers = unlisted.iter().map(|index| (records[*index].id, records[*index].register.get_next_serial()));
     let (replaced_flags, own_flags) = tokio::try_join!(
-        admin.roster.check_replaced_keys(admin.timeout, list.get_channel(), &keys),
+        admin.roster.check_replaced_keys(admin.timeout, list.get_channel(), &keys, &loss_flags),
         admin.roster.check_own_keys(admin.timeout, list.get_channel(), subscribers.collect())
     )
     .with_outcome(Outcome::NoTicket)?;

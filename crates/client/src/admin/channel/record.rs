@@ -94,7 +94,7 @@ impl SubscriberRecord {
     pub fn find_listed_key(&self, entry: Option<&SubscriberEntry>) -> Option<PublicIdentity> {
         let entry = entry.filter(|entry| !entry.is_removed)?;
         // An entry of an earlier format has no serial, so any removal may have followed its ticket.
-        let max_serial = entry.tickets.iter().map(|ticket| ticket.serial).max();
+        let max_serial = entry.find_max_serial();
         let may_be_void = max_serial.map_or(self.has_revoked_serial(), |serial| serial <= self.register.revoked_serial);
         entry.public_key.filter(|_| !may_be_void)
     }
