@@ -21,3 +21,10 @@ A later tester found that a link which 0.4.0 had replaced had no limit at all. `
 **Limit.** If another directory removes and readmits the subscriber with a shorter ticket, and the site replaces that, all between two runs of `sync` here, this list keeps the longer expiry.
 
 **Tests.** `replaced_link_keeps_its_expiry_through_a_data_loss`, `link_waits_for_the_list_that_has_the_expiry` and `link_keeps_the_expiry_of_a_readmission_that_a_rollback_has_lost`.
+
+## A shorter ticket shortened the link
+
+A model that tested the recovery renewed a subscriber for a shorter time afterwards. Once that ticket had expired, the service answered `member_lapsed`, although the first one still played. A replaced link had the same fault without any loss.
+The service read the earlier limit only if it found no current one. It now takes the later of the two, unless a removal lies between them, and a replacement keeps that one. Lists also record a readmitted ticket under its current serial.
+
+**Test.** `shorter_reissue_does_not_shorten_a_link`.

@@ -229,15 +229,15 @@ impl Member<'_> {
         let expiries = self.admin.read_ticket_expiries(self.channel, &keys).await?;
         let ((current_expiry, link_expiry), (replaced_expiry, _)) = (expiries[0], expiries[1]);
         let is_valid = |expiry| expiry > Some(UnixTime(clock_time.into()));
-        if matches!(operation, Operation::ReplaceLink(_)) && is_valid(current_expiry) {
+        // The earlier limit holds beside a later ticket's, unless a removal lies between them.
+        let revoked_serial = record.get_subscriber().revoked_serial;
+        let keeps_earlier_limit = get_removal_time(revoked_serial).is_none()
+            || [ReadmittedSerial, LegacyOwnSerial].iter().any(|field| record.get_value(*field) == revoked_serial.0);
+        let expiry =
+            if keeps_earlier_limit { current_expiry.max(replaced_expiry) } else { current_expiry.or(replaced_expiry) };
+        if matches!(operation, Operation::ReplaceLink(_)) && is_valid(current_expiry) && expiry == current_expiry {
             self.write_entries(&[ExpirySerial.create_entry(next_serial.0)]).await?;
         }
-        // A revoked administrator's renewal leaves the earlier limit, unless a removal has ended that.
-        let keeps_earlier_limit = current_expiry == Some(UnixTime(0))
-            && [0, record.get_value(ReadmittedSerial), record.get_value(LegacyOwnSerial)]
-                .contains(&(next_serial.0 - 1));
-        let expiry =
-            if keeps_earlier_limit { replaced_expiry.or(current_expiry) } else { current_expiry.or(replaced_expiry) };
         // While the ticket is valid, a member keeps getting the link that the release 0.4.0 has handed out.
         let keeps_link = operation == Operation::GetLink && (expiry.is_none() || is_valid(expiry));
         Ok(expiry.max(link_expiry.filter(|_| keeps_link)))

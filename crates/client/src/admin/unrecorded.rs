@@ -11,11 +11,12 @@ use blindrelay_roster::register::{CLOCK_REMOVAL_KEY, METADATA_CHANNEL};
 use blindrelay_roster::tables::Table;
 
 use super::roster::RosterClient;
-use super::{Admin, AdminError, MemberField, Register, SubscriberState};
+use super::{Admin, AdminError, MemberField, Register, RemovalRecord, SubscriberState};
 
 impl Admin {
     /// Like [`read_registers`](Self::read_registers), but a removal that has stored only its bound shows as
-    /// [`SubscriberState::Removing`], as it does to an issue. So does one that was delayed past a link of the membership service.
+    /// [`SubscriberState::Removing`], as it does to an issue. So does one that was delayed past a link of the membership service,
+    /// or after which that service would give one.
     pub async fn read_subscriber_registers(
         &self,
         channel: StreamId,
@@ -32,8 +33,28 @@ impl Admin {
                 register.state = SubscriberState::Removing;
             }
         }
-        for (register, bound) in registers.iter_mut().zip(bounds) {
+        let mut outranked = Vec::new();
+        for ((id, register), bound) in ids.into_iter().zip(&mut registers).zip(bounds) {
             if bound.revoked_serial > register.revoked_serial {
+                register.state = SubscriberState::Removing;
+            }
+            if register.state == SubscriberState::Removed
+                && matches!(RemovalRecord::from_register(bound), RemovalRecord::Outranked(_))
+            {
+                outranked.push((id, register));
+            }
+        }
+        // A list can restore a readmission after the removal before it was applied again. Only a lapse then keeps the member out.
+        let ids = Vec::from_iter(outranked.iter().map(|(id, _)| *id));
+        let read_field = |field| self.roster.read_field(self.timeout, channel, field, ids.clone());
+        let (activations, lapses, revocable) = tokio::try_join!(
+            read_field(MemberField::Activation),
+            read_field(MemberField::Lapse),
+            read_field(MemberField::RevocableSerial)
+        )?;
+        for (index, (_, register)) in outranked.into_iter().enumerate() {
+            let has_lapsed = lapses[index].revoked_serial >= activations[index].revoked_serial.max(Serial(1));
+            if !has_lapsed && register.revoked_serial <= revocable[index].revoked_serial {
                 register.state = SubscriberState::Removing;
             }
         }

@@ -5,7 +5,7 @@ use blindrelay_net::get_now;
 use blindrelay_proto::Serial;
 
 use super::client::{Instance, block_on, connect_admin, is_link_admitted_now, start_cluster};
-use crate::recovery::{issue_ticket, lose_database, prepare_sync, record_local_list, remove_subscriber};
+use crate::recovery::{format_states, issue_ticket, lose_database, prepare_sync, record_local_list, remove_subscriber};
 use crate::support::wait_until;
 
 #[test]
@@ -304,4 +304,50 @@ fn resent_activation_does_not_make_a_reissue_drop_the_own_key() {
         service.replace_link("ada", 200).unwrap();
         cluster.run_command(REISSUE);
     }
+}
+
+#[test]
+fn sync_removes_a_member_whose_event_came_between_a_removal_and_its_readmission() {
+    let mut cluster = start_cluster(1);
+    let service = Instance::start(&cluster, "");
+    let (other, names) = (cluster.copy_files(), ["ada", "ben"]);
+    for name in names {
+        service.set_status(name, "active", 100);
+        remove_subscriber(&other, name);
+        issue_ticket(&cluster, "readmit", name);
+    }
+    lose_database(&mut cluster, None);
+    record_local_list(&other, "ada ben");
+    names.iter().for_each(|name| _ = service.set_status(name, "active", 100));
+    record_local_list(&cluster, "ada ben");
+    cluster.run_command(&prepare_sync(&cluster, "ada ben", "--yes"));
+    assert!(!format_states(&cluster).contains("removed"), "{}", format_states(&cluster));
+    other.run_command(&prepare_sync(&other, "ben", "--yes"));
+    assert_eq!(names.map(|name| service.get_link(name).is_ok()), [false, true]);
+}
+
+#[test]
+fn shorter_reissue_does_not_shorten_a_link() {
+    let mut cluster = start_cluster(1);
+    let service = Instance::start(&cluster, "");
+    let names = ["added", "readmitted", "replaced"];
+    names.iter().for_each(|name| issue_ticket(&cluster, "add", name));
+    remove_subscriber(&cluster, "readmitted");
+    issue_ticket(&cluster, "readmit", "readmitted-2");
+    let get_expiries = || names.map(|name| service.get_link_expiry(name).unwrap());
+    let expiries = get_expiries();
+    lose_database(&mut cluster, None);
+    record_local_list(&cluster, &names.join(" "));
+    cluster.run_command(&prepare_sync(&cluster, &names.join(" "), ""));
+    service.replace_link("replaced", 100).unwrap();
+    names.iter().for_each(|name| issue_ticket(&cluster, "add --reissue --valid-for 1h", &format!("{name}-3")));
+    assert_eq!(get_expiries(), expiries);
+    names.iter().for_each(|name| _ = service.replace_link(name, 200).unwrap());
+    assert_eq!(get_expiries(), expiries);
+
+    remove_subscriber(&cluster, "added");
+    issue_ticket(&cluster, "readmit --valid-for 1h", "added-4");
+    let expiry = service.get_link_expiry("added").unwrap();
+    service.replace_link("added", 300).unwrap();
+    assert!(expiry < expiries[0] && service.get_link_expiry("added") == Ok(expiry), "a removed ticket sets the limit");
 }

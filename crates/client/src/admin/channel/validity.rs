@@ -169,14 +169,16 @@ pub(super) async fn record_link_expiries(
         let is_replaced = comparison.replaced_ids.contains(&record.id);
         let revoked_serial = record.register.revoked_serial;
         for ticket in &entry.tickets {
-            let serial = match ticket.serial > revoked_serial {
-                true if ticket.serial < comparison.gap_serial => Serial(0),
-                // After a rollback, a list or publisher restores a readmission without its expiry.
-                true if revoked_serial > Serial(0) => record.register.get_next_serial(),
-                false if is_replaced => Serial(0),
-                _ => continue,
-            };
-            groups.entry((list.issuers.get(ticket.issuer_index), ticket.expiry)).or_default().push((record.id, serial));
+            let is_valid = ticket.serial > revoked_serial;
+            let needs_fallback = if is_valid { ticket.serial < comparison.gap_serial } else { is_replaced };
+            // A list or publisher restores a readmission without its expiry.
+            let current_serial = (is_valid && revoked_serial > Serial(0)).then(|| record.register.get_next_serial());
+            for serial in needs_fallback.then_some(Serial(0)).into_iter().chain(current_serial) {
+                groups
+                    .entry((list.issuers.get(ticket.issuer_index), ticket.expiry))
+                    .or_default()
+                    .push((record.id, serial));
+            }
         }
         if let Some(expiry) = get_migrated_expiry(entry) {
             groups.entry((None, expiry)).or_default().push((record.id, Serial(0)));
