@@ -22,3 +22,8 @@ was copied to them. A removal that the old node confirmed would then reach no pu
 
 A file that `manifest sign` writes, and that a push or any sight of the new roster deletes, was considered as that evidence. It outlasts a change that the operator completes by copying the manifest to the nodes.
 A later disk snapshot of one node, which a roster of three must tolerate, could then confirm a removal alone. That trades P3 for availability in a case that the documented steps avoid, so it was rejected.
+
+The old node's uptime was considered too: one that has served since before the signature is no restored backup. But the command would compare it with the clock of the signing host, which is usually offline,
+and a restored memory snapshot keeps its uptime. So P3 would depend on clocks.
+
+The exit code is true, but the commands hid its cause, and `status` said that broadcasts were paused while they ran. Both now name the pending change (`commands_name_an_unpushed_change_that_leaves_them_no_majority`).

@@ -267,6 +267,13 @@ impl AdminSession {
     pub fn store_manifest(&self, context: &Context) {
         store_trust(context.output, &self.admin.get_newest_trust(), &self.manifest_path);
     }
+
+    /// Returns a cause for the lack of a roster majority, if a node has answered with the previous roster's manifest.
+    pub async fn describe_pending_roster_change(&self) -> Option<&'static str> {
+        let text = "a roster node lacks the signed roster change, and may still serve with the previous roster; complete \
+            the change as under \"Roster\" in docs/operations.md";
+        self.admin.is_roster_change_pending().await.ok()?.then_some(text)
+    }
 }
 
 /// What a command does if the newest manifest that it can find has expired.

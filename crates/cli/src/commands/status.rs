@@ -181,6 +181,8 @@ pub async fn show_status(context: &Context, options: StatusOptions) -> Result<()
     if unhealthy_count > 0 {
         let consequence = if has_roster_majority(&status) {
             ""
+        } else if let Some(cause) = session.describe_pending_roster_change().await {
+            &format!("; removals with this manifest fail, since {cause}")
         } else if nodes.iter().all(|node| node.manifest.is_none()) {
             "; unless this host is cut off, the roster has no majority, so broadcasts are paused and removals fail"
         } else {

@@ -219,15 +219,32 @@ fn signed_roster_change_that_is_not_pushed_blocks_no_command() {
     assert_eq!(cluster.list_states(), ["ada@example.org removed"]);
 }
 
-/// An open bug: journal/bug-unpushed-roster-change.md.
 #[test]
-#[should_panic(expected = "the unpushed change from 1 to 3 nodes has blocked the removal")]
-fn unpushed_change_from_one_to_three_nodes_blocks_no_removal() {
+fn commands_name_an_unpushed_change_that_leaves_them_no_majority() {
+    let cluster = sign_change_to_three_nodes();
+    for command in ["status", "subscriber remove ada@example.org --channel news"] {
+        let (exit_code, process) = cluster.run_to_exit(&format!("{command} --timeout 3s"));
+        let stderr = process.get_stderr();
+        assert!(exit_code == 3 && stderr.contains("lacks the signed roster change"), "{command}: {stderr}");
+        assert!(!stderr.contains("broadcasts are paused"), "{command}: {stderr}");
+    }
+}
+
+/// Returns a cluster with one subscriber, whose only roster node still serves.
+fn sign_change_to_three_nodes() -> Cluster {
     let mut cluster = Cluster::start(1, 1);
     cluster.run_command("subscriber add ada@example.org --channel news --output ada.ticket");
     cluster.roster.extend([(); 2].map(|()| Node::new("roster", Ipv4Addr::LOCALHOST.into())));
     cluster.write_hosts();
     cluster.run_command("manifest sign hosts.txt --change-roster");
+    cluster
+}
+
+/// An open bug: journal/bug-unpushed-roster-change.md.
+#[test]
+#[should_panic(expected = "the unpushed change from 1 to 3 nodes has blocked the removal")]
+fn unpushed_change_from_one_to_three_nodes_blocks_no_removal() {
+    let cluster = sign_change_to_three_nodes();
     let (exit_code, process) = cluster.run_to_exit("subscriber remove ada@example.org --channel news --timeout 3s");
     assert_ne!(exit_code, 3, "the unpushed change from 1 to 3 nodes has blocked the removal");
     assert_eq!(exit_code, 0, "{}", process.get_stderr());

@@ -228,6 +228,14 @@ impl Admin {
         Ok(reports.iter().map(|report| report.status.is_some_and(has_committed)).collect())
     }
 
+    /// Returns whether the nodes that have sent their manifest lack the latest roster change of [`trust`](Self::trust).
+    pub async fn is_roster_change_pending(&self) -> Result<bool, AdminError> {
+        let received = self.roster.get_received_manifest().await?;
+        Ok(received
+            .zip(self.trust.manifest())
+            .is_some_and(|(received, own)| received.roster_generation < own.roster_generation))
+    }
+
     /// Gives the manifest of [`trust`](Self::trust) to its relays and roster nodes. Returns their states afterwards.
     /// A node has confirmed it if its `manifest` and `stored_manifest` equal [`Trust::manifest_id`].
     pub async fn push_manifest(&self) -> Result<ClusterStatus, AdminError> {

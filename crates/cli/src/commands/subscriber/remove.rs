@@ -60,7 +60,10 @@ pub async fn remove_subscribers(context: &Context, options: RemoveOptions) -> Re
         print_dry_run(context, names, channel.read_standings(names).await.map_err(explain_error)?)?;
         return plan.check_names().map_err(explain_error);
     }
-    apply_removal(&channel, &plan).await.map_err(explain_error)?;
+    if let Err(error) = apply_removal(&channel, &plan).await {
+        session.describe_pending_roster_change().await.inspect(|cause| context.output.print_warning(cause));
+        return Err(explain_error(error));
+    }
     session.store_manifest(context);
     let subscribers = format_count(names.len(), "subscriber");
     let text = format!("Removed {subscribers} from {channel_name}; the roster has confirmed it.");
