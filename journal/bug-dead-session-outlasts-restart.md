@@ -30,8 +30,11 @@ These are variants of `relays-die-in-turn.toml` with a round trip of 80 ms. With
 
 **Cost.** One HMAC for each short packet of an unknown session.
 
-**Limits.** A separate `gateway` process has no identity, so its own crash still leaves silent sessions; those to a relay behind it stay valid. Its certificate's key would not do, because hosts may share it.
-A relay that restarts with fewer threads does not reset the sessions of the missing ones.
+**A separate gateway** has no key of its own, so at first its crash still left silent sessions. It now derives an identity from the kernel's boot ID, its network namespace and its address, which no two running
+gateways share. After a kill, Firefox's session ended in 0.1 s instead of 15.0 s, and Chromium's at once. The certificate's key lost, because hosts may share it and a renewal replaces it. A key file lost, because the
+gateway would need a writable directory. The host's other users can read the boot ID. If one also sees a session's packets, it can end that session, but not read it.
+
+**Limits.** A process that restarts with fewer threads does not reset the sessions of the missing ones. Nor does a gateway outside Linux, after a reboot, or in a new network namespace.
 
 **Tests.** `browsers_resume_at_a_relay_that_has_just_restarted`, `only_the_restarted_worker_resets_its_previous_sessions`, `stateless_resets_answer_a_burst_and_not_a_flood`,
-and "both browsers learn from a restarted relay that their session has ended" in `player/tests/firefox.test.js`.
+`only_gateways_of_one_address_share_an_identity`, and "both browsers learn from a restarted relay that their session has ended" in `player/tests/firefox.test.js`, with its twin for a gateway.

@@ -121,34 +121,39 @@ test("expected failure: Firefox's H.264 encoder returns its first picture within
   assert.ok(outputCounts.length > 30, "the bug no longer shows");
 });
 
-test("both browsers learn from a restarted relay that their session has ended", async (context) => {
-  const cluster = Object.assign(new Cluster(), { hasGateways: false });
-  const browsers = await Promise.all([launchFirefox(SOURCE.toneHz), launchChromium(REPORTER)]);
-  context.after(() => Promise.all([...browsers.map((browser) => browser.close()), cluster.stop()]));
-  await cluster.start(1);
-  const relay = /** @type {Relay} */ (cluster.relays[0]);
-  const { fingerprint256 } = new X509Certificate(await readFile(join(cluster.directory, "fullchain.pem")));
-  const target = {
-    url: `https://127.0.0.1:${relay.gatewayPort}/`,
-    hash: fingerprint256.split(":").map((digits) => parseInt(digits, 16)),
-  };
-  for (const browser of browsers) {
-    const { page } = await CallPage.open(browser, cluster.siteUrl);
-    await page.evaluate(async ({ url, hash }) => {
-      const serverCertificateHashes = [{ algorithm: "sha-256", value: new Uint8Array(hash) }];
-      const transport = new WebTransport(url, { serverCertificateHashes });
-      await transport.ready;
-      const writer = transport.datagrams.writable.getWriter();
-      setInterval(() => writer.write(new Uint8Array(100)).catch(() => {}), 100);
-      Object.assign(window, { ending: transport.closed.then(Date.now, Date.now) });
-    }, target);
-    await relay.process?.stopProcess();
-    const killTime = Date.now();
-    relay.process = undefined;
-    await cluster.startRelay(relay);
-    const delayMs = (await page.evaluate(() => Reflect.get(window, "ending"))) - killTime;
-    context.diagnostic(`delayMs is ${delayMs}`);
-    // Without a reset, the session lasts until its idle timeout of 15 s.
-    assert.ok(delayMs < 10_000, `the session ended after ${delayMs} ms`);
-  }
-});
+for (const [name, field] of /** @type {const} */ ([
+  ["relay", "process"],
+  ["gateway", "gateway"],
+])) {
+  test(`both browsers learn from a restarted ${name} that their session has ended`, async (context) => {
+    const cluster = Object.assign(new Cluster(), { hasGateways: field === "gateway" });
+    const browsers = await Promise.all([launchFirefox(SOURCE.toneHz), launchChromium(REPORTER)]);
+    context.after(() => Promise.all([...browsers.map((browser) => browser.close()), cluster.stop()]));
+    await cluster.start(1);
+    const relay = /** @type {Relay} */ (cluster.relays[0]);
+    const { fingerprint256 } = new X509Certificate(await readFile(join(cluster.directory, "fullchain.pem")));
+    const target = {
+      url: `https://127.0.0.1:${relay.gatewayPort}/`,
+      hash: fingerprint256.split(":").map((digits) => parseInt(digits, 16)),
+    };
+    for (const browser of browsers) {
+      const { page } = await CallPage.open(browser, cluster.siteUrl);
+      await page.evaluate(async ({ url, hash }) => {
+        const serverCertificateHashes = [{ algorithm: "sha-256", value: new Uint8Array(hash) }];
+        const transport = new WebTransport(url, { serverCertificateHashes });
+        await transport.ready;
+        const writer = transport.datagrams.writable.getWriter();
+        setInterval(() => writer.write(new Uint8Array(100)).catch(() => {}), 100);
+        Object.assign(window, { ending: transport.closed.then(Date.now, Date.now) });
+      }, target);
+      await relay[field]?.stopProcess();
+      const killTime = Date.now();
+      relay[field] = undefined;
+      await cluster.startRelay(relay);
+      const delayMs = (await page.evaluate(() => Reflect.get(window, "ending"))) - killTime;
+      context.diagnostic(`delayMs is ${delayMs}`);
+      // Without a reset, the session lasts until its idle timeout of 15 s.
+      assert.ok(delayMs < 10_000, `the session ended after ${delayMs} ms`);
+    }
+  });
+}

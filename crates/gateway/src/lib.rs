@@ -3,6 +3,7 @@
 //! Each session has its own UDP socket, whose only destination is that node. The client's encrypted link ends at the
 //! node, so a gateway holds no key but that of its certificate.
 
+mod identity;
 mod node_socket;
 mod worker;
 
@@ -17,6 +18,7 @@ pub use blindrelay_carrier::{Carrier, Limits};
 use blindrelay_carrier::{CertificateResolver, SessionTable};
 use blindrelay_proto::Counters;
 
+use self::identity::derive_identity;
 use self::node_socket::Shared;
 use self::worker::WorkerThread;
 
@@ -66,7 +68,8 @@ impl Gateway {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         };
         let certificate = config.certificate.map(|certificate| certificate as CertificateResolver);
-        let group = ListenerGroup::bind(config.bind_address, thread_count, certificate, None, config.limits)?;
+        let identity = derive_identity(config.bind_address);
+        let group = ListenerGroup::bind(config.bind_address, thread_count, certificate, identity, config.limits)?;
         let local_address = group.local_address();
         let shared = Arc::new(Shared::new(config.node_address, group.table));
         let mut threads = Vec::new();
