@@ -13,10 +13,9 @@ const BURST_DELAY_MS = 1;
 /** A longer gap between two ticks is a suspension of the device, whose user may have left meanwhile. */
 const MAX_TICK_GAP_MS = 30_000;
 /**
- * A step of the wall clock looks the same, but leaves the gateways' sessions open. So an answer on one of them in this period
- * after the gap disproves a suspension. An earlier message may be from before the gap.
+ * A step of the wall clock looks the same, but leaves the gateways' sessions open. So the answer to a probe on one of them,
+ * within this time after the gap, disproves a suspension.
  */
-const SESSION_CHECK_START_MS = 1000;
 const SESSION_CHECK_END_MS = 3000;
 const NO_TICK_TIMES = { wall: Infinity, monotonic: Infinity };
 /** In these states no known relay is usable, so the site may list other relays or certificates. */
@@ -31,6 +30,8 @@ export const HAS_WEB_TRANSPORT = typeof WebTransport === "function";
  * @property {(tunnel: number, message: Uint8Array) => void} handleMessage
  * @property {() => number | undefined} advance
  * @property {() => any} pollEvent
+ * @property {() => void} startSessionCheck
+ * @property {() => boolean} isSessionCheckPending
  * @property {() => void} probeTunnels
  * @property {(url: string) => boolean} [isUplink] Whether a tunnel to `url` may carry a broadcast.
  * @property {(url: string) => boolean} [isReturnTarget] Whether it would lead back into a viewer's zone.
@@ -136,6 +137,7 @@ export class Driver {
       this.onSuspension();
     } else if (wall > previous.wall + MAX_TICK_GAP_MS) {
       this.#checkTime = monotonic;
+      this.#client?.startSessionCheck();
     }
   }
 
@@ -166,10 +168,10 @@ export class Driver {
       },
       handleMessage: (message) => {
         if (isCurrent()) {
-          if (performance.now() >= this.#checkTime + SESSION_CHECK_START_MS) {
+          client.handleMessage(id, message);
+          if (this.#checkTime < Infinity && !client.isSessionCheckPending()) {
             this.#checkTime = Infinity;
           }
-          client.handleMessage(id, message);
           this.scheduleTurn(BURST_DELAY_MS);
         }
       },

@@ -279,8 +279,24 @@ test("a source whose device wakes has hung up, and closed its devices, unlike on
   await source.waitForText("#messages", "Delivered");
 
   const relay = cluster.relays[0]?.process?.child;
+  // A datagram from before the sleep reaches the page 1.5 s after it.
+  const worker = source.page.workers()[0];
+  await worker?.evaluate(() => {
+    const { prototype } = ReadableStreamDefaultReader;
+    const { read } = prototype;
+    const release = new Promise((releaseDatagram) => Object.assign(globalThis, { releaseDatagram }));
+    return new Promise((resolve) => {
+      prototype.read = async function () {
+        const result = await read.call(this);
+        resolve(undefined);
+        await release;
+        return result;
+      };
+    });
+  });
   relay?.kill("SIGSTOP");
   await source.stepWallClock();
+  await worker?.evaluate("setTimeout(releaseDatagram, 1500)");
   await source.waitForState("suspended", "The call has ended");
   relay?.kill("SIGCONT");
   assert.equal(await source.page.isVisible("#preview"), false);

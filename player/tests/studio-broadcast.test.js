@@ -5,7 +5,7 @@ import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { REPORTER as EDITOR, installMicrophonePrompt, launchChromium } from "./call-page.js";
-import { Cluster } from "./cluster.js";
+import { Cluster, waitUntil } from "./cluster.js";
 import { StudioPage, askQuestion, openPlayer, startStudioCluster } from "./studio-page.js";
 
 /** It is several times the silence after which the roster calls a channel vacant. */
@@ -234,4 +234,22 @@ test("a studio is off air after its device has slept, and after an hour at its p
   });
   await studio.pressButton("Go live again");
   await studio.waitForState("ready", "Off air");
+});
+
+test("setting the clock back does not change a broadcast's duration", async (context) => {
+  const cluster = await startStudioCluster(context);
+  const studio = (await StudioPage.openStudio(browser, cluster)).closeAfter(context);
+  await studio.goLive();
+  await studio.waitForText("#duration", ":");
+  const previousText = await studio.page.evaluate(() => {
+    const { now } = Date;
+    Date.now = () => now() - 3_600_000;
+    return document.querySelector("#duration")?.textContent;
+  });
+  const text = await waitUntil(
+    () => studio.page.innerText("#duration"),
+    (text) => text !== previousText,
+  );
+  assert.match(text, /^\d:\d\d$/);
+  assert.ok(text > String(previousText), `${text} follows ${previousText}`);
 });

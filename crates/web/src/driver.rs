@@ -38,6 +38,14 @@ impl Driver {
         self.router.enable_standby_tunnels();
     }
 
+    pub fn start_session_check(&mut self) {
+        self.router.start_session_check();
+    }
+
+    pub fn is_session_check_pending(&self) -> bool {
+        self.router.is_session_check_pending()
+    }
+
     pub fn probe_tunnels(&mut self) {
         self.router.probe_open_tunnels();
     }
@@ -98,7 +106,19 @@ macro_rules! export_tunnel_methods {
                 self.driver.handle_closed(tunnel);
             }
 
-            /// Asks the gateway of each open tunnel for an answer, without running the client.
+            /// Starts to check whether a gateway still has one of the open tunnels.
+            #[wasm_bindgen(js_name = startSessionCheck)]
+            pub fn start_session_check(&mut self) {
+                self.driver.start_session_check();
+            }
+
+            /// Returns whether no gateway has answered that check.
+            #[wasm_bindgen(js_name = isSessionCheckPending)]
+            pub fn is_session_check_pending(&self) -> bool {
+                self.driver.is_session_check_pending()
+            }
+
+            /// Asks the gateway of each open tunnel for that answer, without running the client.
             #[wasm_bindgen(js_name = probeTunnels)]
             pub fn probe_tunnels(&mut self) {
                 self.driver.probe_tunnels();

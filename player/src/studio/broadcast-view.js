@@ -136,10 +136,12 @@ export class BroadcastView {
 
   /** Call it once a second during a broadcast. */
   updateDuration() {
+    // Unlike `Date.now()`, this does not step when the clock is set.
+    const now = performance.timeOrigin + performance.now();
     if (this.mode !== "idle") {
-      updateSession({ liveTime: this.isOnAir ? (session.liveTime ?? Date.now()) : session.liveTime });
+      updateSession({ liveTime: this.isOnAir ? (session.liveTime ?? now) : session.liveTime });
     }
-    setText("duration", this.isOnAir ? formatDuration(Date.now() - (session.liveTime ?? Date.now())) : "");
+    setText("duration", this.isOnAir ? formatDuration(Math.max(now - (session.liveTime ?? now), 0)) : "");
   }
 
   showState(stateName = this.#stateName) {

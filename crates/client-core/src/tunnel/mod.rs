@@ -16,7 +16,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use blindrelay_proto::gateway_message::{append_datagram, pad_datagram, split_message};
-use blindrelay_proto::manifest_fetch::{create_probe, is_response};
+use blindrelay_proto::manifest_fetch::{Probe, create_probe, is_response};
 use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::timeouts::MAX_ROUND_TRIP;
 use blindrelay_proto::{
@@ -149,6 +149,8 @@ pub struct TunnelRouter {
     next_id: u32,
     /// `Instant::MAX` for a client without standby tunnels.
     next_standby_check: Instant,
+    /// The unanswered probe of [`start_session_check`](Self::start_session_check).
+    session_probe: Option<Probe>,
     actions: VecDeque<TunnelAction>,
     entropy: Entropy,
     counters: Counters,
@@ -170,6 +172,7 @@ impl TunnelRouter {
             prefers_pins: None,
             next_id: 0,
             next_standby_check: Instant::MAX,
+            session_probe: None,
             actions: VecDeque::new(),
             entropy,
             counters: Counters::default(),
@@ -289,24 +292,39 @@ impl TunnelRouter {
     ) {
         let Some((address, route, carrier)) = self.find_tunnel(tunnel) else { return };
         route.get_slot(carrier).record_message();
+        let group_index = self.get_group_index(address);
         if carrier == Carrier::WebTransport && is_response(message) {
+            self.session_probe.take_if(|probe| probe.is_answer(message));
             return;
         }
-        let mut deliver = |datagram: &[u8]| handle_datagram(address, &mut datagram.to_vec());
+        let mut deliver = |datagram: &[u8]| {
+            self.session_probe.take_if(|probe| probe.is_answer(datagram));
+            handle_datagram(address, &mut datagram.to_vec());
+        };
         if carrier == Carrier::WebTransport {
-            self.fallbacks[self.get_group_index(address)].record_answer(now);
+            self.fallbacks[group_index].record_answer(now);
             deliver(message);
         } else if split_message(message, deliver).is_err() {
             self.counters.increment("malformed_tunnel_message");
         }
         if self.get_carrier(address) == carrier {
-            self.carriers[self.get_group_index(address)] = carrier;
+            self.carriers[group_index] = carrier;
         }
     }
 
-    /// Sends a probe on each open tunnel, whose answer shows that the gateway still has that session. It runs no timer.
+    /// Draws a new probe, whose answer shows that a gateway still has its session. Any other message may be old.
+    pub fn start_session_check(&mut self) {
+        self.session_probe = self.organization.map(|organization| Probe::new(&organization, &mut self.entropy));
+    }
+
+    /// Returns whether the probe of [`start_session_check`](Self::start_session_check) is still unanswered.
+    pub fn is_session_check_pending(&self) -> bool {
+        self.session_probe.is_some()
+    }
+
+    /// Sends the unanswered probe of the session check on each open tunnel. It runs no timer.
     pub fn probe_open_tunnels(&mut self) {
-        let Some(organization) = self.organization else { return };
+        let Some(probe) = self.session_probe.as_ref().map(Probe::create_request) else { return };
         let slots = self
             .routes
             .values()
@@ -314,7 +332,6 @@ impl TunnelRouter {
         let tunnels =
             slots.filter(|(_, slot)| slot.is_open()).filter_map(|(carrier, slot)| Some((carrier, slot.id()?)));
         for (carrier, tunnel) in Vec::from_iter(tunnels) {
-            let probe = create_probe(&organization, &mut self.entropy);
             self.send_datagrams(tunnel, carrier, [&probe[..]]);
         }
     }

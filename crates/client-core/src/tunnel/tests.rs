@@ -319,3 +319,29 @@ fn unusable_entry_without_a_pin_costs_one_failed_handshake_for_all_relays() {
     }
     assert!(failure_count <= 1, "each relay costs a failed handshake: failure_count = {failure_count}");
 }
+
+#[test]
+fn only_the_answer_to_its_own_probe_ends_a_session_check() {
+    for carrier in [Carrier::WebTransport, Carrier::WebSocket] {
+        let mut network = Network::new(carrier, &["https", "wss"], &[carrier]);
+        network.run(500, &[1]);
+        let fetch_answer = |network: &mut Network| {
+            network.router.start_session_check();
+            network.router.probe_open_tunnels();
+            let Some(TunnelAction::Send { tunnel, message }) = network.router.poll_action() else { panic!() };
+            if carrier == Carrier::WebTransport {
+                return (tunnel, network.answer_probe(&message));
+            }
+            let mut messages = Vec::new();
+            split_message(&message, |probe| append_datagram(&mut messages, &network.answer_probe(probe))).unwrap();
+            (tunnel, messages.remove(0))
+        };
+        let (_, old_answer) = fetch_answer(&mut network);
+        let (tunnel, answer) = fetch_answer(&mut network);
+        assert_eq!(network.run(500, &[1]), 0);
+        network.router.handle_message(network.now, tunnel, &old_answer, |_, _| {});
+        assert!(network.router.is_session_check_pending(), "{carrier:?}");
+        network.router.handle_message(network.now, tunnel, &answer, |_, _| {});
+        assert!(!network.router.is_session_check_pending(), "{carrier:?}");
+    }
+}

@@ -83,8 +83,32 @@ impl Cipher {
 
 /// Returns the shortest request that a relay of `organization` answers. The answer shows that UDP works.
 pub fn create_probe(organization: &VerifyingKey, entropy: &mut Entropy) -> Vec<u8> {
-    let request = Request { token: entropy.generate_array(), chunk_index: None, offered_version: 0, node_port: 0 };
-    Cipher::new(organization).seal(REQUEST_TYPE, &request, PROBE_LENGTH)
+    Probe::new(organization, entropy).create_request()
+}
+
+/// A probe whose answers can be told from all other datagrams.
+pub struct Probe {
+    cipher: Cipher,
+    token: Token,
+}
+
+impl Probe {
+    /// Returns a probe for the nodes of `organization`.
+    pub fn new(organization: &VerifyingKey, entropy: &mut Entropy) -> Self {
+        Self { cipher: Cipher::new(organization), token: entropy.generate_array() }
+    }
+
+    /// Returns the datagram to send.
+    pub fn create_request(&self) -> Vec<u8> {
+        let request = Request { token: self.token, chunk_index: None, offered_version: 0, node_port: 0 };
+        self.cipher.seal(REQUEST_TYPE, &request, PROBE_LENGTH)
+    }
+
+    /// Returns whether `datagram` answers this probe.
+    pub fn is_answer(&self, datagram: &[u8]) -> bool {
+        let open_response = || self.cipher.open::<Response>(RESPONSE_TYPE, &mut datagram.to_vec());
+        is_response(datagram) && open_response().is_some_and(|response| response.token == self.token)
+    }
 }
 
 /// Returns whether `datagram` has the type of a response, and so is not for a link.
