@@ -131,3 +131,36 @@ test("the sound continues on its timeline after the browser has closed the encod
   const timestamps = await (await openPage()).evaluate(listTimestamps, "/media/audio-encoder.js");
   assert.deepEqual(timestamps, [1_000_000, 1_020_000, 1_040_000]);
 });
+
+/**
+ * Runs in the page. Passes `packetCount` packets to an encoder that gets no time between them, and returns how many it outputs.
+ * @param {{ url: string, packetCount: number }} argument
+ * @returns {Promise<number>}
+ */
+async function encodeBacklog({ url, packetCount }) {
+  /** @type {typeof import("../src/media/audio-encoder.js")} */
+  const { MicrophoneEncoder } = await import(url);
+  const { encode } = AudioEncoder.prototype;
+  let [lastTimestampUs, outputCount] = [NaN, 0];
+  AudioEncoder.prototype.encode = function (/** @type {AudioData} */ audio) {
+    lastTimestampUs = audio.timestamp;
+    encode.call(this, audio);
+  };
+  const port = new MessageChannel().port1;
+  const addPacket = () => port.dispatchEvent(new MessageEvent("message", { data: new Float32Array(960) }));
+  return new Promise((resolve) => {
+    new MicrophoneEncoder(port, (timestampUs) => {
+      outputCount += 1;
+      if (timestampUs === lastTimestampUs) {
+        resolve(outputCount);
+      }
+    });
+    Array.from({ length: packetCount }, addPacket);
+  });
+}
+
+test("an audio encoder that falls over 1 s behind drops its queue, and continues with the newest packets", async () => {
+  const url = "/media/audio-encoder.js";
+  assert.equal(await (await openPage()).evaluate(encodeBacklog, { url, packetCount: 50 }), 50);
+  assert.equal(await (await openPage()).evaluate(encodeBacklog, { url, packetCount: 510 }), 10);
+});

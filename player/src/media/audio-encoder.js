@@ -4,6 +4,8 @@ import { AudioClock, PACKET_DURATION_US } from "./audio-clock.js";
 import { SAMPLE_RATE } from "./jitter-buffer.js";
 
 export const MAX_AUDIO_BITRATE = 32_000;
+/** An encoder that is 1 s behind drops its queue, since a packet's age counts from when it is sealed (P4). */
+const MAX_PENDING_COUNT = 50;
 
 /**
  * @param {number} bitrate
@@ -91,7 +93,9 @@ export class MicrophoneEncoder {
       timestamp,
       data,
     });
-    if (this.bitrate !== this.#configuredBitrate && this.#pendingPackets.length === 0) {
+    const pendingCount = this.#pendingPackets.length;
+    if ((this.bitrate !== this.#configuredBitrate && pendingCount === 0) || pendingCount >= MAX_PENDING_COUNT) {
+      this.#pendingPackets = [];
       // Unlike a new configuration alone, a reset adds no packet of the encoder's look-ahead.
       this.#encoder.reset();
       this.#encoder.configure(createAudioConfig((this.#configuredBitrate = this.bitrate)));
