@@ -13,4 +13,4 @@ A script on a loaded machine showed that a device which was chosen while another
 
 A withdrawn permission was also reported as a disconnected device. The page now reads the permission when a track ends.
 
-**Tests.** The last three of `call-audio.test.js`, and the last of `desk.test.js`.
+**Tests.** Three of `call-audio.test.js`, and the last of `desk.test.js`.

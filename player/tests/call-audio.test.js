@@ -54,8 +54,12 @@ test("a stalled worker, a device's long buffer and a drifting device add no gap"
   }
 });
 
-test("a desk whose chosen speaker is disconnected says so, and rings on the default one, also behind a dialog", async (context) => {
-  const [cluster, sound] = await Promise.all([startCallCluster(context, 1), SoundServer.start("Laptop", "Headset")]);
+/**
+ * Starts a Chromium that uses the devices of `sound`. Both stop after the test.
+ * @param {import("node:test").TestContext} context
+ * @param {SoundServer} sound
+ */
+async function launchWithSound(context, sound) {
   const browser = await chromium.launch({
     executablePath: findProgram("chromium", "CHROMIUM"),
     args: ["--disable-gpu", "--ignore-certificate-errors", "--use-fake-ui-for-media-stream"],
@@ -63,6 +67,31 @@ test("a desk whose chosen speaker is disconnected says so, and rings on the defa
     env: sound.environment,
   });
   context.after(() => browser.close().then(() => sound.stop()));
+  return browser;
+}
+
+test("a chosen microphone closes when PulseAudio moves its stream to the default one, also in a background tab", async (context) => {
+  const [cluster, sound] = await Promise.all([startCallCluster(context, 1), SoundServer.start(["Speaker"], true)]);
+  await sound.connectMicrophone("Laptop");
+  await sound.connectMicrophone("Changer");
+  const desk = await CallPage.openDesk(await launchWithSound(context, sound), cluster);
+  await desk.pressButton("Devices");
+  await desk.page.selectOption("#microphone-choice", { label: "Changer" });
+  await desk.pressButton("Check microphone");
+  await desk.waitForText("#microphone", "Mute");
+  await desk.setHidden(true);
+  await sound.disconnectDevice("Changer");
+  await desk.waitForText("#notice", "The microphone was disconnected");
+  await waitUntil(
+    () => sound.runCommand("list short source-outputs"),
+    (text) => text === "",
+  );
+  assert.deepEqual(desk.errors, []);
+});
+
+test("a desk whose chosen speaker is disconnected says so, and rings on the default one, also behind a dialog", async (context) => {
+  const [cluster, sound] = await Promise.all([startCallCluster(context, 1), SoundServer.start(["Laptop", "Headset"])]);
+  const browser = await launchWithSound(context, sound);
   const desk = await CallPage.openDesk(browser, cluster);
   const link = await desk.createLink("Ada");
   await desk.pressButton("Devices");
@@ -71,7 +100,7 @@ test("a desk whose chosen speaker is disconnected says so, and rings on the defa
     () => sound.listActiveSpeakers(),
     (names) => names.includes("Headset"),
   );
-  await sound.disconnectSpeaker("Headset");
+  await sound.disconnectDevice("Headset");
   await desk.waitForText("#notice", "the default speaker");
 
   const source = await CallPage.open(browser, link);
@@ -177,4 +206,27 @@ test("a microphone that is chosen while another one opens is the one in use", as
   await desk.page.evaluate("allowMicrophone()");
   await desk.waitForText("#microphone", "Mute");
   assert.equal(await desk.page.evaluate("stream.getTracks()[0].getSettings().deviceId"), deviceId);
+});
+
+test("the previous microphone closes while the chosen one waits for permission, and stays closed if that fails", async (context) => {
+  const [cluster, browser] = await Promise.all([startCallCluster(context, 1), launchChromium(REPORTER)]);
+  context.after(() => browser.close());
+  const desk = await CallPage.openDesk(browser, cluster);
+  await desk.page.evaluate(`{
+    const getUserMedia = navigator.mediaDevices.getUserMedia.bind(navigator.mediaDevices);
+    navigator.mediaDevices.getUserMedia = async (constraints) =>
+      constraints.audio.deviceId
+        ? new Promise((_, reject) => (window.refuseDevice = reject))
+        : (window.stream = await getUserMedia(constraints));
+    undefined;
+  }`);
+  await desk.pressButton("Check microphone");
+  await desk.waitForText("#microphone", "Mute");
+  await desk.pressButton("Devices");
+  await desk.page.selectOption("#microphone-choice", { index: 2 });
+  assert.equal(await desk.page.evaluate("stream.active"), false);
+  await desk.page.evaluate(`refuseDevice(new DOMException("", "NotFoundError"))`);
+  await desk.waitForText("#notice", "The chosen microphone is not connected");
+  await desk.waitForText("#microphone", "Check microphone");
+  assert.equal(await desk.page.evaluate("stream.active"), false);
 });

@@ -49,7 +49,7 @@ function adaptPage(page) {
  */
 export async function launchFirefox(toneHz) {
   // Without an audio device, Firefox runs no audio graph.
-  const soundServer = await SoundServer.start("Speaker");
+  const soundServer = await SoundServer.start(["Speaker"]);
   const browser = await puppeteer.launch({
     env: soundServer.environment,
     browser: "firefox",

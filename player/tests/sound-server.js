@@ -1,4 +1,4 @@
-// A PulseAudio server whose speakers can be connected and disconnected.
+// A PulseAudio server whose speakers and microphones can be connected and disconnected.
 
 import { execFile, spawn } from "node:child_process";
 import { existsSync } from "node:fs";
@@ -30,11 +30,13 @@ export class SoundServer {
     this.environment = { ...process.env, PULSE_SERVER: `unix:${socketPath}` };
   }
 
-  /** @param {string[]} speakerNames The first is the default. */
-  static async start(...speakerNames) {
+  /**
+   * @param {string[]} speakerNames The first is the default.
+   * @param {boolean} rescuesStreams Whether a stream moves to another device when its own is disconnected, or ends.
+   */
+  static async start(speakerNames, rescuesStreams = false) {
     const directory = await mkdtemp(join(tmpdir(), "blindrelay-sound-"));
-    // A stream ends with its device, and is not moved to another.
-    await writeFile(join(directory, "daemon.conf"), "rescue-streams = no\n");
+    await writeFile(join(directory, "daemon.conf"), `rescue-streams = ${rescuesStreams}\n`);
     const server = new SoundServer(directory);
     await waitUntil(() => existsSync(join(directory, "socket")), Boolean);
     for (const name of speakerNames) {
@@ -51,7 +53,15 @@ export class SoundServer {
   }
 
   /** @param {string} name */
-  disconnectSpeaker(name) {
+  async connectMicrophone(name) {
+    this.#moduleIds.set(
+      name,
+      await this.runCommand(`load-module module-null-source source_name=${name} description=${name}`),
+    );
+  }
+
+  /** @param {string} name */
+  disconnectDevice(name) {
     return this.runCommand(`unload-module ${this.#moduleIds.get(name)}`);
   }
 

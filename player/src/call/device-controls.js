@@ -11,6 +11,7 @@ import { guardButton } from "./click-guard.js";
 
 const DEVICE_KINDS = /** @type {const} */ (["microphone", "camera", "screen"]);
 const LEVEL_INTERVAL_MS = 80;
+const MICROPHONE_POLL_INTERVAL_MS = 50;
 const LOST_SPEAKER_TEXT = "The chosen speaker is not connected, so the default speaker plays the sound.";
 const AUDIO_FAILURE_TEXT = "A part of this page did not load. Check your internet connection, and try again.";
 
@@ -145,6 +146,8 @@ export class DeviceControls {
     ]);
     if (isOpen && !hasAudio) {
       this.microphone.closeDevice();
+    } else if (isOpen) {
+      this.#pollChosenMicrophone();
     }
     return isOpen && hasAudio;
   }
@@ -215,6 +218,22 @@ export class DeviceControls {
     [this.#isMuted, this.#isMicrophoneLost] = [this.#isOn(kind), false];
     this.#handleChange();
     return this.microphone.track || this.openMicrophone();
+  }
+
+  /**
+   * Closes a chosen microphone once it is no longer listed. PulseAudio moves its stream to the default one, and Chromium
+   * then neither ends the track nor fires `devicechange`.
+   */
+  async #pollChosenMicrophone() {
+    const { track } = this.microphone;
+    const chosenId = track?.getConstraints().deviceId && track.getSettings().deviceId;
+    while (chosenId && this.audio && track === this.microphone.track) {
+      const devices = await navigator.mediaDevices.enumerateDevices();
+      if (track === this.microphone.track && devices.every(({ deviceId }) => deviceId !== chosenId)) {
+        return this.microphone.handleTrackEnd("microphone");
+      }
+      await this.audio.waitForRendering(MICROPHONE_POLL_INTERVAL_MS);
+    }
   }
 
   /** Makes the click guard hold a button whose device has gone off without a click on it. */

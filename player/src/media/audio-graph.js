@@ -61,6 +61,18 @@ export class AudioGraph {
     this.context.resume().catch(() => {});
   }
 
+  /**
+   * Waits until the context has rendered `durationMs`. Unlike a timer, it is not throttled in a background tab.
+   * @param {number} durationMs
+   */
+  waitForRendering(durationMs) {
+    const silence = new ConstantSourceNode(this.context, { offset: 0 });
+    silence.connect(this.context.destination);
+    silence.start();
+    silence.stop(this.context.currentTime + durationMs / 1000);
+    return new Promise((resolve) => (silence.onended = () => resolve(silence.disconnect())));
+  }
+
   /** Returns the microphone's peak level, from 0 to 1. */
   getLevel() {
     const samples = new Float32Array(this.#input.fftSize);

@@ -108,7 +108,7 @@ export class DeviceSlot {
   }
 
   /**
-   * Replaces the track, and returns whether the new one is open. After a failure the previous one stays.
+   * Replaces the track, and returns whether the new one is open. After a failure, only one of another kind stays.
    * @param {DeviceKind} kind
    * @param {DeviceMenu} menu The default device replaces its missing one only if `problem` has announced that.
    * @returns {Promise<boolean>}
@@ -118,8 +118,8 @@ export class DeviceSlot {
     const lostText = `The chosen ${kind} is not connected. Connect it, or turn the ${kind} on again to use the default one.`;
     const isLossShown = this.problem === lostText;
     const choice = deviceId ? { deviceId: { exact: deviceId } } : {};
-    // A phone opens only one camera at a time.
-    if (kind === "camera" && this.kind === kind) {
+    // The previous device must not stand in for one that fails or waits for permission.
+    if (this.kind === kind) {
       this.#setCapture(undefined, undefined, "");
     }
     try {
@@ -139,11 +139,7 @@ export class DeviceSlot {
         capture.stopCapture();
         return this.openDevice(kind, menu);
       }
-      capture.track.onended = async () => {
-        const endRequestCount = this.#requestCount;
-        this.#setCapture(undefined, undefined, "");
-        this.#setProblem(endRequestCount, await describeTrackEnd(kind));
-      };
+      capture.track.onended = () => this.handleTrackEnd(kind);
       this.#setCapture(capture, kind, "");
       return true;
     } catch (error) {
@@ -158,6 +154,13 @@ export class DeviceSlot {
       }
       return false;
     }
+  }
+
+  /** @param {DeviceKind} kind */
+  async handleTrackEnd(kind) {
+    const requestCount = this.#requestCount;
+    this.#setCapture(undefined, undefined, "");
+    this.#setProblem(requestCount, await describeTrackEnd(kind));
   }
 
   closeDevice(problem = "") {
