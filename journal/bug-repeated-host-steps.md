@@ -13,3 +13,18 @@ A model that tested the fix found that it kept an old name in `--acme`, and sear
 The step now replaces only that name, and asks `caddy adapt` for the sites.
 
 **Test.** `tests/reproductions/operator/repeat-hosts-steps`, with mocks of `ssh` and `systemctl`.
+
+A second model followed the documents as a newcomer, and found these:
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| With needrestart, which Ubuntu has, an upgrade restarted all roster nodes in a row | It restarts every service whose binary apt has replaced | The package excludes its services. `.ci/run` checks the file |
+| After a new `organization create`, `start` and `site` succeeded, and the old tickets still played | A host kept any manifest that listed its node | Both refuse, and the operations guide has the steps |
+| A relay whose key was replaced kept running with the old one | `enable --now` restarts nothing | A service whose manifest is replaced is restarted |
+| `install` did not list a node whose line was a comment, and joined its line to a last one without a line break | It searched and appended to the raw text | It skips comments, and ends the last line |
+| A relay could be installed on a site's host, and a site on a roster gateway's | Only `site` checked, and only relays | Both check |
+| `site` succeeded for a name that served something else | It took any unknown block for the player | It refuses one that does not mention the player, and warns about one that it cannot judge |
+| A node with only an IPv6 address stopped `install` and `start` | Its brackets were taken for a name | The address is used |
+
+**Does the test fail?** With 0.4.0's script, 22 of its lines failed. Some of those fail only because that script lacks a form of the command, so 27 single defects were planted in the current one, such as a dropped `--reinstall`.
+Each failed the test, and each assertion failed for one of them or for 0.4.0. The assertions for the table above failed before its fixes.

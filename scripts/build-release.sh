@@ -60,6 +60,8 @@ build_debian_package() {
     mv "$share/blindrelay/deploy/blindrelay-hosts" "$root/usr/bin"
     "$binary" completions bash >"$share/bash-completion/completions/blindrelay"
     install deploy/debian/{postinst,prerm} "$root/DEBIAN"
+    install -D -m 644 deploy/debian/needrestart.conf "$root/etc/needrestart/conf.d/blindrelay.conf"
+    echo /etc/needrestart/conf.d/blindrelay.conf >"$root/DEBIAN/conffiles"
     sed "s/@VERSION@/$version/; s/@ARCHITECTURE@/$architecture/; s/@GLIBC_VERSION@/${glibc_version#GLIBC_}/" \
         deploy/debian/control >"$root/DEBIAN/control"
     rm -r "$share/blindrelay/deploy/debian"
