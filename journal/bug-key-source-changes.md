@@ -16,15 +16,29 @@ A viewer now asks for a clock proof 2 s before that would happen (`frames_that_w
 
 The first test passed without its fix until the embedded distributor was stopped, because that usually supplies the missing keys sooner.
 
-## Open: a long roster outage during a failover
+## A long roster outage during a failover
 
-If the outage starts within about 2 s of a distributor's death and lasts for over about 7 s, that distributor's viewers still lose up to 2.5 s of frames. They report the gap, but the publisher counts the frames as confirmed.
-No distributor may admit them before the frames are stale. The alternatives cost more than the loss:
+If the outage started within about 2 s of a distributor's death and lasted for over about 7 s, that distributor's viewers lost up to 2.5 s of frames, which the publisher counted as confirmed.
+No distributor may admit them before the frames are stale, because an admission needs a claim at the roster (P4).
+
+| Change | Effect | Test |
+| --- | --- | --- |
+| The publisher seals under a generation that a failed distributor lacks only with a view from 1.8 s after that distributor's last report, or while its views show no outage | Viewers that need under 0.6 s for an admission lose nothing | `frames_get_their_key_after_a_long_roster_outage_during_a_failover` |
+| A frame stays pending until every distributor has its generation, or that distributor's viewers have had the roster for 3.5 s more. After 9 s it is undelivered | The publisher confirms nothing that slower viewers lack | `publisher_confirms_no_frame_whose_key_distant_viewers_lack` |
+| A new link to a distributor starts the same wait, because a restarted one stores generations before its viewers have new sessions | The same after a quick restart | `generations_count_as_distributed_once_the_viewers_of_a_restarted_distributor_have_had_the_roster` |
+
+The [first version](failover-patch.md) took a view that was 0.7 s old for an outage. That is every view of a publisher with a round trip of 1 s, which would then pause at each death of a distributor.
+An outage now shows by 0.7 s without a new view (`death_of_a_distributor_pauses_nobody_and_leaves_no_frame_unconfirmed`).
+
+**Cost.** After a distributor's death, and at a start with a dead one, confirmations are up to 5 s late, and so is the end of a file. No frame waits for them.
+The publisher cannot know whether any viewer was affected, so after such a double fault a file gives exit code 3 even if all of it arrived. SWEEP
+
+### Open: distant viewers
+
+A viewer with a round trip of 600 ms reaches the next distributor after the last generation of the dead one has expired. If the roster fails in between, it still loses up to 2.5 s, and both ends report that.
+The alternatives cost more than the loss:
 
 - A publisher that waits until those viewers have moved pauses the whole audience at every failure of a distributor.
 - A second session for every viewer doubles the distributors' work and the key traffic.
 
-`frames_get_their_key_after_a_long_roster_outage_during_a_failover` is expected to fail.
-
-[A patch](failover-patch.md) that is not applied ends the loss for viewers that need under 0.6 s for an admission. The publisher then seals under a generation that a silent distributor lacks only
-once it has a view from 1.8 s after that distributor's last report, or while its view is too young to show an outage. At a round trip of 600 ms, 202 frames still lacked their key.
+`frames_of_distant_viewers_get_their_key_after_a_long_roster_outage_during_a_failover` is expected to fail.

@@ -24,7 +24,7 @@ The minimized schedules were traced, and each cause that a general rule could re
 | A publisher stayed at a narrow ingest relay, whose queue had ended with the video, and then probed at the next | It compares the two links' queues before the loss of the video, and needs no probe after leaving for loss or delay | `narrowing-ingest-relay`: 5 and 0 miss |
 | Each bundle of a lossy relay restarted the wait for a lasting defect | An overdue bundle on such a link is a lasting defect | `lossy-relay`: the worst seed loses 2.3 and 1.2% |
 
-[Lost requests](bug-lost-requests.md), [skipped bundles](bug-hostile-relay-holds-viewers.md#skipped-bundles) and [a roster outage during a change of distributor](bug-key-source-changes.md#open-a-long-roster-outage-during-a-failover) have their own entries.
+[Lost requests](bug-lost-requests.md), [skipped bundles](bug-hostile-relay-holds-viewers.md#skipped-bundles) and [a roster outage during a change of distributor](bug-key-source-changes.md#a-long-roster-outage-during-a-failover) have their own entries.
 
 ## Rates
 

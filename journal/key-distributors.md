@@ -82,7 +82,7 @@ When everyone lost the roster, the publisher went on to the generation that it h
 viewers had lost up to 0.5 s, and `publish` exited with 0. Counting those frames as undelivered would only report the loss, and a longer wait for the key ends at the freshness window.
 
 A generation that some distributors lack now activates only while the roster view is under 1.25 s old, since their viewers then can get it elsewhere. The price is a pause that starts up to 0.5 s sooner, so
-an outage of 2 to 2.5 s now causes one. Frames can still [lack their key](bug-key-source-changes.md#open-a-long-roster-outage-during-a-failover) if the roster fails for long while viewers leave a dead distributor.
+an outage of 2 to 2.5 s now causes one. Frames can still [lack their key](bug-key-source-changes.md#a-long-roster-outage-during-a-failover) if the roster fails for long while viewers leave a dead distributor.
 
 Of 150 random schedules with distributors (seeds from 10^12 + 31000), 19 missed P5 before the changes of these two sections and 21 after, and none P1 to P4.
 

@@ -21,7 +21,7 @@ pub struct Totals {
     pub unsent_frame_count: u64,
     /// Frames of a broadcast whose rendition the uplink had no room for.
     pub dropped_rendition_frame_count: u64,
-    /// Encrypted frames of a broadcast that no relay has confirmed.
+    /// Encrypted frames of a broadcast that no relay has confirmed, or whose key some viewers may have lacked.
     pub undelivered_frame_count: u64,
     /// Frames of a live input that were dropped because the link was too slow or the process was suspended.
     pub late_frame_count: u64,
@@ -71,7 +71,10 @@ impl Totals {
     pub fn list_losses(&self) -> [(u64, &'static str); 9] {
         [
             (self.dropped_rendition_frame_count, "frames of renditions that the uplink had no room for"),
-            (self.undelivered_frame_count, "frames that no relay has confirmed"),
+            (
+                self.undelivered_frame_count,
+                "frames that no relay has confirmed, or whose key some viewers may have lacked",
+            ),
             (self.late_frame_count, "input frames that were late"),
             (self.overflow_datagram_count, "input datagrams that overflowed the receive buffer"),
             (

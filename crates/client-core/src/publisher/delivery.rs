@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use blindrelay_e2ee::OutgoingFrame;
-use blindrelay_proto::Instant;
 use blindrelay_proto::timeouts::DELIVERY_TIMEOUT;
+use blindrelay_proto::{Counters, Instant};
 use blindrelay_session::receipt::{FrameCounts, Receipt};
 use blindrelay_session::{Hold, get_cache_share};
 use blindrelay_transport::LinkStatus;
@@ -45,6 +45,9 @@ struct UnconfirmedBundle {
     /// The frames up to the end of the bundle.
     frame_counts: FrameCounts,
     length: usize,
+    /// Its frames of the input, and the generation of the last one.
+    input_frame_count: u64,
+    generation: u64,
 }
 
 /// Lasts while the newest frame is of a blocking input, or one of those may be pending.
@@ -72,6 +75,12 @@ impl HoldPeriod {
 pub struct DeliveryTracker {
     /// The bundles with frames, and the one that ends the broadcast.
     bundles: VecDeque<UnconfirmedBundle>,
+    /// The bundles that the relay has confirmed, and whose generation some viewers may lack. They stay pending, but cause
+    /// no backlog.
+    undistributed_bundles: VecDeque<UnconfirmedBundle>,
+    /// The frames of the input in the open bundle, and the generation of the newest frame.
+    open_frame_count: u64,
+    generation: u64,
     /// The bytes of `bundles`, and of the open bundle.
     unconfirmed_length: usize,
     open_length: usize,
@@ -97,8 +106,10 @@ pub struct DeliveryTracker {
 }
 
 impl DeliveryTracker {
-    /// Records a sealed frame of the open bundle.
-    pub fn record_frame(&mut self, now: Instant, frame: &OutgoingFrame, mode: InputMode) {
+    /// Records a frame of the open bundle that was sealed under `generation`.
+    pub fn record_frame(&mut self, now: Instant, frame: &OutgoingFrame, generation: u64, mode: InputMode) {
+        self.open_frame_count += 1;
+        self.generation = generation;
         self.encoder_rate.record_frame(now, FRAME_OVERHEAD);
         self.sealed_counts[usize::from(frame.get_layer())] += 1;
         self.open_length += frame.get_content_length() + FRAME_OVERHEAD;
@@ -134,11 +145,13 @@ impl DeliveryTracker {
             finish_time: now,
             frame_counts: self.sealed_counts,
             length,
+            input_frame_count: std::mem::take(&mut self.open_frame_count),
+            generation: self.generation,
         });
     }
 
-    /// Settles the frames that `receipt` covers, and returns how many of them were delivered.
-    pub fn handle_receipt(&mut self, now: Instant, receipt: &Receipt) -> u64 {
+    /// Settles the frames that `receipt` covers, up to `distributed_generation`, and returns how many were delivered.
+    pub fn handle_receipt(&mut self, now: Instant, receipt: &Receipt, distributed_generation: u64) -> u64 {
         let mut delivered_count = 0;
         for (layer, start) in self.settled_counts.iter_mut().enumerate() {
             let end = receipt.frame_counts[layer].clamp(*start, self.sealed_counts[layer]);
@@ -150,6 +163,12 @@ impl DeliveryTracker {
         while let Some(index) = self.carrier_indexes.pop_front_if(|index| *index < self.settled_counts[0]) {
             let is_delivered = !receipt.gaps[0].iter().any(|gap| gap.contains(&index));
             delivered_count = delivered_count.saturating_sub(is_delivered.into());
+        }
+        let confirmed_bundles = self.bundles.iter().take_while(|bundle| bundle.sequence <= receipt.sequence);
+        for bundle in confirmed_bundles.filter(|bundle| bundle.generation > distributed_generation) {
+            let input_frame_count = bundle.input_frame_count.min(delivered_count);
+            delivered_count -= input_frame_count;
+            self.undistributed_bundles.push_back(UnconfirmedBundle { input_frame_count, ..*bundle });
         }
         let previous_length = self.unconfirmed_length;
         if self.remove_bundles(|bundle| bundle.sequence <= receipt.sequence) {
@@ -167,8 +186,20 @@ impl DeliveryTracker {
         delivered_count
     }
 
+    /// Settles the confirmed frames up to `distributed_generation` as delivered, and returns their number.
+    pub fn settle_distributed_frames(&mut self, distributed_generation: u64) -> u64 {
+        let bundles = &mut self.undistributed_bundles;
+        std::iter::from_fn(|| bundles.pop_front_if(|bundle| bundle.generation <= distributed_generation))
+            .map(|bundle| bundle.input_frame_count)
+            .sum()
+    }
+
     /// Settles the bundles that are older than `DELIVERY_TIMEOUT` as undelivered.
-    pub fn expire_bundles(&mut self, now: Instant) {
+    pub fn expire_bundles(&mut self, now: Instant, counters: &mut Counters) {
+        while let Some(bundle) = self.undistributed_bundles.pop_front_if(|it| now >= it.finish_time + DELIVERY_TIMEOUT)
+        {
+            counters.add("frame_key_undistributed", bundle.input_frame_count);
+        }
         self.has_timed_out |= self.remove_bundles(|bundle| now >= bundle.finish_time + DELIVERY_TIMEOUT);
     }
 
@@ -185,7 +216,8 @@ impl DeliveryTracker {
     }
 
     pub fn get_pending_count(&self) -> u64 {
-        self.sealed_counts.iter().sum::<u64>()
+        self.undistributed_bundles.iter().map(|bundle| bundle.input_frame_count).sum::<u64>()
+            + self.sealed_counts.iter().sum::<u64>()
             - self.settled_counts.iter().sum::<u64>()
             - self.carrier_indexes.len() as u64
     }
@@ -249,16 +281,13 @@ fn false_or_repeated_receipts_settle_no_frame_twice() {
 
     let mut tracker = DeliveryTracker::default();
     let frame = Frame { track: Track::Audio, is_keyframe: false, payload: Default::default() }.into();
-    (0..10).for_each(|_| tracker.record_frame(Instant::ZERO, &frame, InputMode::Blocking));
+    (0..10).for_each(|_| tracker.record_frame(Instant::ZERO, &frame, 1, InputMode::Blocking));
     tracker.record_bundle(Instant::ZERO, 1, false);
     let mut receipt = Receipt { frame_counts: [4; _], ..Receipt::default() };
     receipt.gaps[0] = vec![1..2, 6..u64::MAX];
-    assert_eq!(
-        [tracker.handle_receipt(Instant::ZERO, &receipt), tracker.handle_receipt(Instant::ZERO, &receipt)],
-        [3, 0]
-    );
+    assert_eq!([(); 2].map(|()| tracker.handle_receipt(Instant::ZERO, &receipt, 1)), [3, 0]);
     assert_eq!(tracker.get_pending_count(), 6);
     receipt.frame_counts = [u64::MAX; _];
     receipt.gaps[0].push(0..u64::MAX);
-    assert_eq!((tracker.handle_receipt(Instant::ZERO, &receipt), tracker.get_pending_count()), (0, 0));
+    assert_eq!((tracker.handle_receipt(Instant::ZERO, &receipt, 1), tracker.get_pending_count()), (0, 0));
 }

@@ -128,7 +128,7 @@ impl DistributorLinks {
     }
 
     /// Replaces missing and silent links, and sends the offers of `sender` that a link has not carried.
-    pub fn advance(&mut self, now: Now, endpoint: &mut Endpoint, sender: Option<&BroadcastSender>) {
+    pub fn advance(&mut self, now: Now, endpoint: &mut Endpoint, mut sender: Option<&mut BroadcastSender>) {
         for peer in &mut self.0 {
             let status = peer.links.first().and_then(|link| endpoint.get_status(*link));
             if status.is_some_and(|status| now.instant >= status.last_received + SILENCE_TIMEOUT + status.rtt) {
@@ -140,7 +140,10 @@ impl DistributorLinks {
                 peer.links =
                     peer.entry.list_contacts().map(|contact| endpoint.connect(now.instant, contact, 0)).collect();
             }
-            let (State::Open(session, newest), Some(sender)) = (&mut peer.state, sender) else { continue };
+            let (State::Open(session, newest), Some(sender)) = (&mut peer.state, &mut sender) else { continue };
+            if newest.is_none() {
+                sender.handle_new_distributor_link(peer.id);
+            }
             newest.take_if(|label| label.incarnation != sender.distributor.header().incarnation.number);
             while let Some(offer) = sender.find_offer(now, newest.map_or(0, |label| label.generation + 1)) {
                 *newest = Some(offer.label);

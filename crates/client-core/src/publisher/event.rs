@@ -99,9 +99,9 @@ pub struct InputStats {
     pub refused_frame_count: u64,
     /// Frames that were not sealed because the uplink has no room for their rendition.
     pub dropped_rendition_frame_count: u64,
-    /// Sealed frames whose arrival a relay has confirmed.
+    /// Sealed frames whose arrival a relay has confirmed, and whose key every viewer could get.
     pub delivered_frame_count: u64,
-    /// Sealed frames that the relay has reported as missing, or that none has confirmed within 9 s or before the end.
+    /// Sealed frames that the relay has reported as missing, or that were not delivered within 9 s or before the end.
     pub undelivered_frame_count: u64,
     /// Sealed frames that are neither yet.
     pub pending_frame_count: u64,

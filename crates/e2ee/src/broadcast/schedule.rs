@@ -9,6 +9,7 @@ use blindrelay_proto::{Instant, Track};
 use zeroize::Zeroizing;
 
 use super::limits::{FRESHNESS_WINDOW, MAX_KEY_WAIT, VALIDITY};
+use super::share_source::DRAW_INTERVAL;
 use super::signal::GrantedKeys;
 use crate::epoch::Epoch;
 use crate::frame::{OutgoingFrame, SealError};
@@ -28,8 +29,12 @@ const MEMBER_HISTORY: Duration = MAX_KEY_WAIT;
 const VIDEO_TIMEOUT: Duration = Duration::from_secs(5);
 /// Keyframes that follow each other more closely are remembered as one, which bounds their number.
 const KEYFRAME_RESOLUTION: Duration = Duration::from_millis(20);
-/// A generation that some distributors lack activates only under a younger roster view. Without the roster, their viewers
-/// can get it neither from them nor from another one. In an outage, the last complete generation outlasts this age.
+/// The viewers of a failed distributor get the generations that it lacks only if the roster answers until another has
+/// admitted them. That is usually within this time of the last draw that it has stored.
+pub(super) const MOVE_DURATION: Duration = Duration::from_millis(1800);
+/// So such a generation activates only under a later view, or while no outage shows: the newest view has arrived within
+/// `MAX_VIEW_SILENCE`, and is younger than `MAX_PARTIAL_VIEW_AGE`. In an outage, the last complete generation outlasts both.
+const MAX_VIEW_SILENCE: Duration = VALIDITY.saturating_sub(MOVE_DURATION);
 const MAX_PARTIAL_VIEW_AGE: Duration = Duration::from_millis(1250);
 
 struct PendingGeneration {
@@ -45,9 +50,10 @@ struct PendingGeneration {
 }
 
 impl PendingGeneration {
-    /// Returns whether it may replace an expired generation, given the newest `view_time`.
-    fn is_usable(&self, now: Instant, view_time: Option<Instant>) -> bool {
-        let has_roster = view_time.is_some_and(|time| now < time + MAX_PARTIAL_VIEW_AGE);
+    /// Returns whether it may replace an expired generation, given the views of `schedule`.
+    fn is_usable(&self, now: Instant, schedule: &KeySchedule) -> bool {
+        let move_end = self.drawn_at.map_or(Instant::ZERO, |time| time + (MOVE_DURATION - DRAW_INTERVAL));
+        let has_roster = schedule.view_time >= Some(move_end) || schedule.has_roster(now);
         now < self.valid_until && (self.activate_at.is_some() || (self.is_stored && has_roster))
     }
 }
@@ -55,6 +61,7 @@ impl PendingGeneration {
 pub struct KeySchedule {
     pub sealer: FrameSealer,
     view_time: Option<Instant>,
+    view_arrived_at: Instant,
     /// New views extend this generation and later ones.
     first_unfrozen_generation: u64,
     /// The `drawn_at` of the active generation.
@@ -76,6 +83,7 @@ impl KeySchedule {
         Self {
             sealer,
             view_time: None,
+            view_arrived_at: Instant::ZERO,
             first_unfrozen_generation: 0,
             active_drawn_at: None,
             pending: VecDeque::new(),
@@ -97,13 +105,21 @@ impl KeySchedule {
         self.view_time
     }
 
+    /// Returns whether the views show no outage of the roster.
+    pub fn has_roster(&self, now: Instant) -> bool {
+        now < self.view_arrived_at + MAX_VIEW_SILENCE
+            && self.view_time.is_some_and(|time| now < time + MAX_PARTIAL_VIEW_AGE)
+    }
+
     pub fn is_paused(&self, now: Instant) -> bool {
-        now >= self.sealer.valid_until && !self.pending.iter().any(|pending| pending.is_usable(now, self.view_time))
+        now >= self.sealer.valid_until && !self.pending.iter().any(|pending| pending.is_usable(now, self))
     }
 
     /// Records the view time from which new generations are valid.
-    pub fn handle_view_time(&mut self, view_time: Instant) {
-        self.view_time = self.view_time.max(Some(view_time));
+    pub fn handle_view_time(&mut self, now: Instant, view_time: Instant) {
+        if self.view_time < Some(view_time) {
+            (self.view_time, self.view_arrived_at) = (Some(view_time), now);
+        }
     }
 
     /// Extends the generations that are not frozen. The caller first freezes those that have expired, and those that a
@@ -170,7 +186,7 @@ impl KeySchedule {
             self.pending.iter().rposition(|generation| generation.activate_at.is_some_and(|time| time <= now));
         self.activate_pending(due_index);
         if now >= self.sealer.valid_until {
-            self.activate_pending(self.pending.iter().position(|pending| pending.is_usable(now, self.view_time)));
+            self.activate_pending(self.pending.iter().position(|pending| pending.is_usable(now, self)));
         }
         self.retired.extend(self.sealer.ratchet_if_due(now).map(|epoch| (epoch, self.last_frame_at)));
         while self.retired.pop_front_if(|(_, last_frame_at)| now - *last_frame_at > MAX_HISTORY).is_some() {}

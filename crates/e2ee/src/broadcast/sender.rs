@@ -118,7 +118,7 @@ impl BroadcastSender {
         }
         let view_time = view_time.min(now.instant);
         self.distributor.handle_view_time(view_time);
-        self.schedule.handle_view_time(view_time);
+        self.schedule.handle_view_time(now.instant, view_time);
         self.schedule.extend_generations(view_time);
         if self.shares.is_none() && self.distributor.generation() == 0 {
             self.advance(now);
@@ -132,7 +132,7 @@ impl BroadcastSender {
     /// majority had stored by then. With external distributors, new generations need no more than that.
     pub fn handle_manifest_view_time(&mut self, now: Now, view_time: Instant) {
         if self.shares.is_some() {
-            self.schedule.handle_view_time(view_time.min(now.instant));
+            self.schedule.handle_view_time(now.instant, view_time.min(now.instant));
         }
     }
 
@@ -156,6 +156,23 @@ impl BroadcastSender {
             }
             _ => {}
         }
+    }
+
+    /// Records a new link to the external `distributor`, which may have restarted.
+    pub fn handle_new_distributor_link(&mut self, distributor: DistributorId) {
+        self.shares.iter_mut().for_each(|shares| shares.handle_new_link(distributor));
+    }
+
+    /// Returns the generation that seals frames.
+    pub fn get_active_generation(&self) -> u64 {
+        self.schedule.sealer.get_generation()
+    }
+
+    /// Returns the newest generation whose frames no viewer can lose to an outage of the roster. After the end of the
+    /// broadcast that includes all, unless an outage shows already.
+    pub fn get_distributed_generation(&self, now: Now) -> u64 {
+        let is_settled = self.has_ended && self.schedule.has_roster(now.instant);
+        self.shares.as_ref().filter(|_| !is_settled).map_or(u64::MAX, ShareSource::get_distributed_generation)
     }
 
     /// Returns how many external distributors have recently stored a generation at a relay.
@@ -235,8 +252,7 @@ impl BroadcastSender {
     /// Like [`finish_bundle`](Self::finish_bundle), for a bundle whose last picture continues with `pending_frames`.
     pub fn finish_partial_bundle(&mut self, now: Now, pending_frames: &[OutgoingFrame]) -> Bytes {
         let pause_time = (!self.schedule.is_view_fresh(now.instant)).then_some(now.wall);
-        let active_generation = self.schedule.sealer.get_generation();
-        let health = self.shares.as_ref().map(|shares| shares.get_health(now.instant, active_generation));
+        let health = self.shares.as_ref().map(|shares| shares.get_health(now.instant, self.get_active_generation()));
         let heartbeat = Heartbeat {
             pause_time,
             distributor_health: health.unwrap_or_default(),
@@ -267,7 +283,7 @@ impl BroadcastSender {
 
     /// Returns the current sizes and totals.
     pub fn get_stats(&self) -> SenderStats {
-        SenderStats { active_generation: self.schedule.sealer.get_generation(), ..self.distributor.get_stats() }
+        SenderStats { active_generation: self.get_active_generation(), ..self.distributor.get_stats() }
     }
 
     /// Returns the counts of dropped input and refused viewers.

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use blindrelay_proto::distribution::{Health, HealthSet, ShareLabel};
 use blindrelay_proto::identity::derive_secret;
+use blindrelay_proto::timeouts::MAX_RESUME_DURATION;
 use blindrelay_proto::{ChannelSecret, DistributorId, Entropy, Instant, Now};
 use zeroize::Zeroizing;
 
 use super::offer::{Offer, SHARE_LIFETIME};
-use super::schedule::KeySchedule;
+use super::schedule::{KeySchedule, MOVE_DURATION};
 use super::share_store::ShareStore;
 use crate::audit::SecretName;
 use crate::epoch::{Epoch, derive_generation_secret};
@@ -20,6 +21,10 @@ pub(super) const DRAW_INTERVAL: Duration = Duration::from_millis(500);
 /// A distributor counts as silent from this many draws without a report. That is 1.5 s after the first of them, and shortly
 /// before the last generation that its viewers have expires.
 const SILENT_DRAW_COUNT: u32 = 4;
+/// Its viewers may handshake with another one from this many draws without a report.
+const MOVE_DRAW_COUNT: u32 = 3;
+/// They have a new session after this many further draws during which the roster answers.
+const ADMISSION_DRAW_COUNT: u64 = MAX_RESUME_DURATION.div_duration_f64(DRAW_INTERVAL) as u64 + 1;
 /// A distributor counts as late this long after its last report. Its viewers learn that before they would leave it.
 const LATE_REPORT_AGE: Duration = Duration::from_millis(800);
 
@@ -39,6 +44,18 @@ impl Progress {
     }
 }
 
+/// The viewers of one distributor, which may need an admission before they get any generation after `generation`.
+struct ViewerMove {
+    generation: u64,
+    remaining_draw_count: u64,
+}
+
+impl ViewerMove {
+    fn new(progress: &Progress) -> Self {
+        Self { generation: progress.generation, remaining_draw_count: ADMISSION_DRAW_COUNT }
+    }
+}
+
 pub struct ShareSource {
     /// The offers to the embedded distributor. They hold generation secrets, so its viewers need no channel secret.
     pub embedded: ShareStore,
@@ -51,6 +68,8 @@ pub struct ShareSource {
     last_view_time: Instant,
     /// In the order of the header, and then the embedded distributor.
     progress: Vec<Progress>,
+    /// At most one for each distributor and generation.
+    moves: Vec<ViewerMove>,
 }
 
 impl ShareSource {
@@ -64,6 +83,7 @@ impl ShareSource {
             next_draw: now,
             last_view_time: Instant::ZERO,
             progress: ids.map(|id| Progress { id, generation: 0, reported_at: now, missed_draw_count: 0 }).collect(),
+            moves: Vec::new(),
         }
     }
 
@@ -88,7 +108,7 @@ impl ShareSource {
         self.next_draw = now.instant + DRAW_INTERVAL;
         self.generation += 1;
         if std::mem::replace(&mut self.last_view_time, view_time) < view_time {
-            self.progress.iter_mut().filter(|it| !it.is_silent()).for_each(|it| it.missed_draw_count += 1);
+            self.count_draw();
         }
         // A restored memory snapshot may repeat the output of `entropy`.
         let clocks = [now.instant.as_micros().to_be_bytes(), now.wall.0.to_be_bytes()];
@@ -112,6 +132,33 @@ impl ShareSource {
         self.offers.push_back((now.instant, offer));
     }
 
+    /// Counts a draw before which the roster has answered.
+    fn count_draw(&mut self) {
+        self.moves.iter_mut().for_each(|it| it.remaining_draw_count -= 1);
+        self.moves.retain(|it| it.remaining_draw_count > 0);
+        for progress in self.progress.iter_mut().filter(|it| !it.is_silent()) {
+            progress.missed_draw_count += 1;
+            if progress.id.is_some() && progress.missed_draw_count == MOVE_DRAW_COUNT {
+                self.moves.push(ViewerMove::new(progress));
+            }
+        }
+    }
+
+    /// Records that the link to `distributor` was replaced. It may have restarted, and so have lost its sessions.
+    pub fn handle_new_link(&mut self, distributor: DistributorId) {
+        if let Some(progress) = self.progress.iter().find(|it| it.id == Some(distributor) && it.generation > 0)
+            && self.moves.iter().all(|it| it.generation != progress.generation)
+        {
+            self.moves.push(ViewerMove::new(progress));
+        }
+    }
+
+    /// Returns the newest generation that the viewers of every external distributor can get without the roster.
+    pub fn get_distributed_generation(&self) -> u64 {
+        let responsive = self.progress.iter().filter(|it| it.id.is_some() && !it.is_silent());
+        responsive.map(|it| it.generation).chain(self.moves.iter().map(|it| it.generation)).fold(u64::MAX, u64::min)
+    }
+
     /// Returns the oldest offer from `generation` on.
     pub fn find_offer(&self, now: Instant, generation: u64) -> Option<Offer> {
         let index = self.offers.partition_point(|(_, offer)| offer.label.generation < generation);
@@ -120,7 +167,7 @@ impl ShareSource {
     }
 
     /// Records that `distributor` has stored `generation`. A generation's lead time starts once all distributors have,
-    /// except the silent ones.
+    /// except the silent ones whose viewers have had the time to move.
     pub fn handle_stored(
         &mut self,
         now: Instant,
@@ -132,8 +179,11 @@ impl ShareSource {
         let Some(progress) = self.progress.iter_mut().find(|it| it.id == distributor).filter(is_new) else { return };
         *progress = Progress { id: distributor, generation, reported_at: now, missed_draw_count: 0 };
         schedule.mark_usable(generation);
-        let responsive = self.progress.iter().filter(|progress| !progress.is_silent());
-        schedule.handle_update_stored(now, responsive.map(|progress| progress.generation).fold(generation, u64::min));
+        let is_abandoned =
+            |it: &&Progress| it.is_silent() && schedule.view_time() >= Some(it.reported_at + MOVE_DURATION);
+        let responsive = self.progress.iter().filter(|progress| !is_abandoned(progress));
+        let common_generation = responsive.map(|progress| progress.generation).fold(generation, u64::min);
+        schedule.handle_update_stored(now, common_generation);
     }
 
     /// Returns how many external distributors have stored a generation recently.

@@ -723,3 +723,24 @@ fn frames_that_wait_long_for_their_key_do_not_count_as_stale() {
     cluster.run(1000);
     cluster.assert_gapless(0);
 }
+
+#[test]
+fn generations_count_as_distributed_once_the_viewers_of_a_restarted_distributor_have_had_the_roster() {
+    let mut cluster = Cluster::new(2);
+    let is_distributed = |cluster: &Cluster| {
+        let sender = &cluster.publisher.sender;
+        sender.get_active_generation() <= sender.get_distributed_generation(get_now(cluster.time_ms))
+    };
+    assert!(is_distributed(&cluster));
+    cluster.publisher.sender.handle_new_distributor_link(cluster.distributors[0].0);
+    cluster.run(2500);
+    assert!(!is_distributed(&cluster));
+    cluster.run(1000);
+    assert!(is_distributed(&cluster));
+
+    cluster.distributors[0].1.is_running = false;
+    cluster.run(3000);
+    assert!(!is_distributed(&cluster));
+    cluster.publisher.sender.end_broadcast();
+    assert!(is_distributed(&cluster));
+}

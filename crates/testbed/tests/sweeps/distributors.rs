@@ -351,16 +351,23 @@ fn assert_keys_outlast_a_roster_outage_during_a_failover(outage_s: u32) {
 }
 
 fn assert_keys_outlast_a_roster_outage(first_events: &str, outage_s: u32) {
-    for start_ms in (5600..7400).step_by(200) {
+    iterate_roster_outages(first_events, outage_s).for_each(|scenario| assert_no_frame_lacks_its_key(&scenario));
+}
+
+const DISTANT_VIEWERS_EVENT: &str =
+    "{ at_s = 2.5, action = 'set_link', target = 'viewer:random', count = 6, link = 'distant' },";
+
+/// Iterates over broadcasts whose roster fails for `outage_s` at each phase of a distributor's failover.
+fn iterate_roster_outages(first_events: &str, outage_s: u32) -> impl Iterator<Item = Scenario> {
+    (5600..7400).step_by(200).map(move |start_ms| {
         let at_s = f64::from(start_ms) / 1000.0;
         let events = format!(
             "link.distant = {{ rtt_ms = 600 }}\n\
              event = [{first_events}{{ at_s = 5, action = 'kill', target = 'distributor:random' }},\n\
                       {{ at_s = {at_s:?}, action = 'partition', target = 'roster:all', duration_s = {outage_s} }}]"
         );
-        let scenario = create_broadcast("distributor_count = 2", "viewer_count = 6", &events);
-        assert_no_frame_lacks_its_key(&scenario);
-    }
+        create_broadcast("distributor_count = 2", "viewer_count = 6", &events)
+    })
 }
 
 #[test]
@@ -368,19 +375,48 @@ fn frames_get_their_key_after_a_short_roster_outage_during_a_failover() {
     assert_keys_outlast_a_roster_outage_during_a_failover(7);
 }
 
-/// A known issue: the frames are stale before any distributor can admit their viewers.
+/// The frames would be stale before any distributor can admit their viewers, so the publisher must not seal them.
 #[test]
-#[should_panic(expected = "frames lacked their key")]
 fn frames_get_their_key_after_a_long_roster_outage_during_a_failover() {
     assert_keys_outlast_a_roster_outage_during_a_failover(13);
 }
 
-/// A known issue, also with `experiments/failover-and-overload.patch`.
+/// A known issue: the publisher must seal again before these viewers have their next admission.
 #[test]
 #[should_panic(expected = "frames lacked their key")]
 fn frames_of_distant_viewers_get_their_key_after_a_long_roster_outage_during_a_failover() {
-    let event = "{ at_s = 2.5, action = 'set_link', target = 'viewer:random', count = 6, link = 'distant' },";
-    assert_keys_outlast_a_roster_outage(event, 13);
+    assert_keys_outlast_a_roster_outage(DISTANT_VIEWERS_EVENT, 13);
+}
+
+#[test]
+fn publisher_confirms_no_frame_whose_key_distant_viewers_lack() {
+    let mut total_count = 0;
+    for (scenario, seed) in iterate_roster_outages(DISTANT_VIEWERS_EVENT, 13).flat_map(|it| [(it.clone(), 1), (it, 2)])
+    {
+        let report = simulate(&Scenario { seed, ..scenario }, &FaultConfig::default()).report;
+        let lost_count = report.counters["viewer"].get("frame_without_key").copied().unwrap_or(0);
+        let unconfirmed_count = report.counters["publisher"].get("frame_key_undistributed").copied().unwrap_or(0);
+        assert!(lost_count <= 6 * unconfirmed_count, "seed {seed}: {lost_count} lost, {unconfirmed_count} unconfirmed");
+        total_count += lost_count;
+    }
+    assert!(total_count > 0, "no viewer has lacked a key");
+}
+
+#[test]
+fn death_of_a_distributor_pauses_nobody_and_leaves_no_frame_unconfirmed() {
+    for (rtt_ms, duration_s) in [(20, 1), (600, 20), (1000, 20)] {
+        let events = create_growing_queue("publisher:b", rtt_ms).replace(
+            "},]",
+            &format!("}}, {{ at_s = 10, action = 'kill', target = 'distributor:random', duration_s = {duration_s} }}]"),
+        );
+        let bounds = "[expect]\n'publisher.paused_ms' = { max = 0 }";
+        let scenario = create_broadcast("distributor_count = 2", "viewer_count = 4", &format!("{events}{bounds}"));
+        assert_seeds_pass(&scenario, 4, |scenario| {
+            let report = simulate(scenario, &FaultConfig::default()).report;
+            assert_eq!(report.counters["publisher"].get("frame_key_undistributed"), None);
+            report
+        });
+    }
 }
 
 /// The restarted publisher is so distant that it reserves the number under which the standby goes live.

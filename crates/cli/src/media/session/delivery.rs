@@ -85,7 +85,7 @@ impl Delivery {
             (
                 self.requires_all_frames,
                 totals.undelivered_frame_count,
-                "frames were not confirmed by any relay; check the uplink",
+                "frames were not confirmed by any relay; check the uplink, and the roster if a key distributor has failed",
             ),
             (true, unconfirmed_count, "frames were not confirmed by the other party"),
         ];
