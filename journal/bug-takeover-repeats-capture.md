@@ -26,9 +26,34 @@ as exact as a round trip, so that would drop the first keyframe of an ordinary r
 
 **Test.** `takeover_from_a_live_publisher_repeats_no_capture`. Six of its 12 seeds fail without the fix.
 
-## Open: a pipe's backlog
+## A pipe's backlog
 
-A model that tested the fix gave two `publish --input - --input-mode live` the same frames. Viewers got the successor's whole start twice: 0.4 s at a round trip of 40 ms, and 1.3 s at 400 ms. With `udp://`, and for a standby, nothing was repeated.
+A model that tested the fix gave two `publish --input - --input-mode live` the same frames. Viewers got the successor's whole start twice. With `udp://`, and for a standby, nothing was repeated.
 
-The command sends what waits in its pipe at its start. Dropping that when it replaces a publisher would be no fix: the roster shows a crashed predecessor as live for a second, and a restarted encoder's backlog has its only keyframe,
-so each restart would freeze the video until the next. And an encoder's own delay would still be repeated. `publisher_that_replaces_a_live_one_repeats_nothing_of_their_shared_pipe` is expected to fail.
+**Cause.** The command sent what had waited in its pipe, because a restarted encoder's backlog has its only keyframe. The roster cannot tell the two cases apart: it shows a crashed predecessor as live for a second.
+
+**Fix.** The relay can. Before its subscription it states the age of the predecessor's newest frame (`PredecessorFrame`). If that is from after the successor's start, the successor drops its input up to the state `live`.
+Meanwhile it reads the pipe ahead for up to 3 s, so that the backlog does not form in the encoder, where it could not be dropped.
+
+| Round trip of the successor | Frames twice: before | After | Frames that neither sent: after | After a crash and an immediate restart |
+| --- | --- | --- | --- | --- |
+| Loopback | 1 to 2 | 0, and once 3 | 0 to 3 | Nothing is dropped |
+| 40 ms | 6 to 9 | 0 | 1 to 3 | The same |
+| 400 ms | 57 to 62 | 0 | 20 to 27 | The same |
+
+These are real processes on busy CPUs with 50 frames a second: three takeovers before, and six after, half of them with 2 Mbit/s.
+
+**Cost.** The predecessor stops when the roster tells it, about a round trip of the successor before that is live, and nobody sends that time. Video resumes at the next keyframe. Both are as with `udp://` or a standby.
+A relay of 0.4.0 states nothing, so the backlog is then sent as before.
+
+**Options that lost.** A relay's greeting shows a crashed predecessor as live for 0.3 s, which would cost a quick restart its keyframe. A viewer could drop frames that equal recent ones, but
+two encoders give different bytes, and a recording that is sent again would lose its start.
+
+**Tests.** `publisher_that_replaces_a_live_one_repeats_nothing_of_their_shared_pipe`, `publisher_that_replaces_a_crashed_one_sends_what_waits_in_its_pipe`
+and `read_ahead_unblocks_the_producer_and_keeps_the_order`.
+
+## Open: what the command cannot date
+
+- What the encoder still holds at `live` looks like new input. So does what it wrote before the process was running, if the predecessor sent nothing after that: the 3 frames above.
+  Frames carry no common capture time. `publisher_that_replaces_a_live_one_repeats_nothing_that_its_encoder_still_held` is expected to fail.
+- A pipe without `--input-mode` may carry a file, whose start must not be lost, so its backlog is sent.

@@ -168,6 +168,8 @@ pub enum Message {
     SubscribeNext(RenditionRequest),
     /// Follows `KeepOpen` on a viewer's spare link. The relay checks the signatures now, and not for the link's `Hello`.
     SpareHello(Box<Hello>),
+    /// Precedes a relay's `Subscribe` to a publisher: a frame of the previous incarnation has arrived `age_ms` ago.
+    PredecessorFrame { age_ms: u32 },
 }
 
 /// What a viewer and its relay exchange about a key stream. Its `Announce`, `Reply` and `KeySlice` need no such envelope.

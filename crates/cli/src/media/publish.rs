@@ -75,6 +75,7 @@ pub async fn publish_channel(context: &Context, options: PublishOptions) -> Resu
         vacancy_deadline: Cell::new(None),
         live_since: OnceCell::new(),
         is_standby: Cell::new(options.standby),
+        has_live_predecessor: Cell::new(false),
         output: context.output,
     };
     let session = async {
@@ -98,6 +99,7 @@ struct PublishClient {
     vacancy_deadline: Cell<Option<Instant>>,
     live_since: OnceCell<Instant>,
     is_standby: Cell<bool>,
+    has_live_predecessor: Cell<bool>,
     output: Output,
 }
 
@@ -118,7 +120,8 @@ impl PublishClient {
         if state == PublisherState::Live {
             self.live_since.get_or_init(Instant::now);
         }
-        if is_waiting { Update::Unknown } else { Update::State(describe_state(state)) }
+        let state = State { has_live_predecessor: self.has_live_predecessor.get(), ..describe_state(state) };
+        if is_waiting { Update::Unknown } else { Update::State(state) }
     }
 }
 
@@ -130,6 +133,10 @@ impl Client for PublishClient {
     async fn next_update(&self) -> Option<Update> {
         Some(match self.publisher.next_event().await? {
             PublisherEvent::State(state) => self.handle_state(state),
+            PublisherEvent::LivePredecessorReplaced => {
+                self.has_live_predecessor.set(true);
+                Update::Unknown
+            }
             PublisherEvent::KeyframeRequested => Update::KeyframeRequested,
             PublisherEvent::Bitrate { bits_per_second } => Update::Bitrate { bits_per_second },
             PublisherEvent::Carrier(event) => Update::Carrier(event),

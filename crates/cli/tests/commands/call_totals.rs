@@ -318,25 +318,88 @@ fn input_without_a_supported_stream_is_a_failure() {
     caller.wait_for_stderr("supported codec");
 }
 
-/// The input that waits in a publisher's pipe at its start may be a new encoder's only keyframe, so it is sent.
+/// A publisher of live standard input, and its viewer.
+struct PipeBroadcast {
+    cluster: Cluster,
+    publisher: Process,
+    viewer: Process,
+}
+
+impl PipeBroadcast {
+    const COMMAND: &str = "publish --input - --input-mode live";
+
+    fn start() -> Self {
+        let cluster = Cluster::start(1, 1);
+        let mut publisher = cluster.spawn_process(Self::COMMAND);
+        write_frames(&mut publisher, 0..1);
+        publisher.wait_for_state("live");
+        let viewer = cluster.start_viewer("ada", "--output -");
+        let mut broadcast = Self { cluster, publisher, viewer };
+        broadcast.write_until_received(1);
+        broadcast
+    }
+
+    fn count_frames(&self, index: u8) -> usize {
+        self.viewer.get_stdout().chunks(FRAME_LENGTH).filter(|it| *it == encode_frame(index)).count()
+    }
+
+    fn write_until_received(&mut self, index: u8) {
+        let expected = encode_frame(index);
+        let is_received = || {
+            write_frames(&mut self.publisher, index..index + 1);
+            self.viewer.get_stdout().chunks(FRAME_LENGTH).any(|it| it == expected)
+        };
+        wait_until(is_received, || self.viewer.get_stderr());
+    }
+
+    /// Starts a successor with frame 2 in its pipe, and runs `action` before the roster lets it go live.
+    fn replace_publisher(&mut self, action: impl FnOnce(&mut Self)) {
+        self.cluster.roster[0].process().send_signal(Signal::Stop);
+        let mut successor = self.cluster.spawn_process(Self::COMMAND);
+        successor.wait_for_state("starting");
+        write_frames(&mut successor, 2..3);
+        action(self);
+        self.cluster.roster[0].process().send_signal(Signal::Continue);
+        successor.wait_for_state("live");
+        self.publisher = successor;
+        self.write_until_received(4);
+    }
+}
+
+#[test]
+fn publisher_that_replaces_a_live_one_repeats_nothing_of_their_shared_pipe() {
+    let mut broadcast = PipeBroadcast::start();
+    broadcast.replace_publisher(|broadcast| {
+        write_frames(&mut broadcast.publisher, 2..3);
+        broadcast.write_until_received(3);
+    });
+    assert_eq!(broadcast.count_frames(2), 1);
+    broadcast.publisher.close_stdin();
+    broadcast.publisher.assert_exit(0);
+    assert_eq!(get_total(&broadcast.publisher, "unsent_frame_count"), 1);
+}
+
+/// That may be a new encoder's only keyframe.
+#[test]
+fn publisher_that_replaces_a_crashed_one_sends_what_waits_in_its_pipe() {
+    let mut broadcast = PipeBroadcast::start();
+    write_frames(&mut broadcast.publisher, 3..4);
+    wait_until(|| broadcast.count_frames(3) > 0, || broadcast.viewer.get_stderr());
+    broadcast.publisher.send_signal(Signal::Kill);
+    broadcast.replace_publisher(|_| {});
+    assert_eq!(broadcast.count_frames(2), 1);
+}
+
+/// A known issue: a frame that the successor's encoder writes late looks like a new one.
 #[test]
 #[should_panic(expected = "a frame arrives twice")]
-fn publisher_that_replaces_a_live_one_repeats_nothing_of_their_shared_pipe() {
-    const PUBLISH: &str = "publish --input - --input-mode live";
-    let cluster = Cluster::start(1, 1);
-    let mut predecessor = cluster.spawn_process(PUBLISH);
-    write_frames(&mut predecessor, 0..1);
-    predecessor.wait_for_state("live");
-    let viewer = cluster.start_viewer("ada", "--output -");
-    let count_frames = |index| viewer.get_stdout().chunks(FRAME_LENGTH).filter(|it| *it == encode_frame(index)).count();
-    let write_until_received = |publisher: &mut Process, index| {
-        wait_until(|| (write_frames(publisher, index..index + 1), count_frames(index) > 0).1, || viewer.get_stderr())
-    };
-    write_until_received(&mut predecessor, 1);
-    write_frames(&mut predecessor, 2..3);
-    write_until_received(&mut predecessor, 3);
-    let mut successor = cluster.spawn_process(PUBLISH);
-    write_frames(&mut successor, 2..3);
-    write_until_received(&mut successor, 4);
-    assert!(count_frames(2) < 2, "a frame arrives twice");
+fn publisher_that_replaces_a_live_one_repeats_nothing_that_its_encoder_still_held() {
+    let mut broadcast = PipeBroadcast::start();
+    broadcast.replace_publisher(|broadcast| {
+        write_frames(&mut broadcast.publisher, 5..6);
+        broadcast.write_until_received(3);
+    });
+    write_frames(&mut broadcast.publisher, 5..6);
+    broadcast.write_until_received(6);
+    assert!(broadcast.count_frames(5) < 2, "a frame arrives twice");
 }

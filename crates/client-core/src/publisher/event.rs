@@ -65,6 +65,9 @@ pub enum PublisherEvent {
     State(PublisherState),
     /// The SDK has changed between UDP and TCP, or failed to. The state machine itself never reports this.
     Carrier(crate::tunnel::CarrierEvent),
+    /// The previous publisher was still sending frames after this one had started, so viewers may have the input that has
+    /// waited since then. It precedes [`PublisherState::Live`].
+    LivePredecessorReplaced,
     /// A joiner needs a keyframe, or video that the uplink could not carry can resume at one.
     KeyframeRequested,
     /// `take_question` has one more question.

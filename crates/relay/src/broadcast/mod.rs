@@ -62,6 +62,8 @@ pub struct Broadcast {
     content: Option<Content>,
     /// The last replaced incarnation that signed its end, with that bundle as a `NewestBundle`.
     previous_end: Option<(Incarnation, Message)>,
+    /// The arrival of the newest frame of a replaced incarnation.
+    previous_frame_time: Option<Instant>,
     /// The link of the newest bundle, which leads to the publisher.
     source: Option<LinkId>,
     /// When a standby relay last told its publishers that the parent at `source` is silent.
@@ -102,6 +104,7 @@ impl Broadcast {
             feedback: Feedback::default(),
             content: None,
             previous_end: None,
+            previous_frame_time: None,
             source: None,
             silence_reported_at: Instant::ZERO,
             last_progress: now,
@@ -182,7 +185,7 @@ impl Broadcast {
             // Relays have fast links, and one that changes its source has a backlog to fetch at once.
             context.endpoint.apply_rate_hint(link, u32::MAX);
         }
-        self.neighbors.insert(link, Neighbor::new(role));
+        self.neighbors.insert(link, Neighbor::new(context.now.instant, role));
     }
 
     pub fn add_viewer(&mut self, context: &mut Context<'_>, link: LinkId, viewer_id: Option<ViewerId>) {
@@ -409,6 +412,7 @@ impl Broadcast {
                 context.endpoint.raise_send_interval(interval.min(MAX_SEND_INTERVAL));
                 self.restart_clock_requests(context.now.instant, link);
             }
+            self.previous_frame_time = self.previous_frame_time.max(self.content.as_ref().and_then(|it| it.last_frame));
             let content = self.content.insert(Content::new(signed));
             self.audience.send_to_all(context.endpoint, &content.create_announcement());
             for (viewer, renditions) in self.audience.take_next_subscriptions(context.now.instant) {

@@ -18,6 +18,7 @@ const KEY_UPDATE_TIMEOUT: Duration = HEARTBEAT_INTERVAL;
 /// A publisher, parent or child.
 pub struct Neighbor {
     pub role: PeerRole,
+    pub added_at: Instant,
     /// Whether this is a publisher's standby link or a child. Any relay may connect as a child.
     pub is_standby: bool,
     /// The incarnation that the neighbor announced.
@@ -58,9 +59,10 @@ pub struct Neighbor {
 }
 
 impl Neighbor {
-    pub fn new(role: PeerRole) -> Self {
+    pub fn new(now: Instant, role: PeerRole) -> Self {
         Self {
             role,
+            added_at: now,
             is_standby: role == PeerRole::Child,
             offer: None,
             is_source: false,
@@ -92,7 +94,7 @@ impl Neighbor {
             has_received_request,
             withholding,
             has_reported_isolation,
-            ..Self::new(self.role)
+            ..Self::new(self.added_at, self.role)
         };
     }
 

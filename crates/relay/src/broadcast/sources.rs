@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use blindrelay_proto::timeouts::{
-    HEARTBEAT_INTERVAL, MAX_RESUME_DURATION, RELAY_STALL_TIMEOUT, SOURCE_TIMEOUT, TRIAL_DURATION,
+    BUNDLE_INTERVAL, HEARTBEAT_INTERVAL, MAX_RESUME_DURATION, RELAY_STALL_TIMEOUT, SOURCE_TIMEOUT, TRIAL_DURATION,
 };
 use blindrelay_proto::{Bundle, Instant};
 use blindrelay_session::message::{Greeting, Message, Supply};
@@ -287,6 +287,16 @@ impl Broadcast {
         let Some(content) = &mut self.content else { return };
         for link in changed_links {
             let Some(neighbor) = self.neighbors.get_mut(&link) else { continue };
+            // A publisher starts two round trips before its hello arrives. Earlier frames cannot be part of its input.
+            let rtt = context.endpoint.get_status(link).map(|status| status.rtt).unwrap_or_default();
+            if neighbor.role == PeerRole::Publisher
+                && content.last_frame.is_none()
+                && let Some(time) =
+                    self.previous_frame_time.filter(|time| *time + rtt * 2 + BUNDLE_INTERVAL >= neighbor.added_at)
+            {
+                let age_ms = (now - time).as_millis().try_into().unwrap_or(u32::MAX);
+                context.endpoint.send(link, &Message::PredecessorFrame { age_ms });
+            }
             neighbor.is_source = !neighbor.is_source;
             tracing::debug!(?link, role = ?neighbor.role, is_source = neighbor.is_source, "the stream's sources changed");
             neighbor.next_generation = neighbor.next_generation.max(content.get_next_generation());

@@ -36,6 +36,8 @@ pub struct Sender<'a, C> {
     error: RefCell<Option<anyhow::Error>>,
     is_standby: Cell<bool>,
     has_sent: Cell<bool>,
+    /// Whether the input from before the start of the broadcast was left to the previous publisher.
+    has_discarded_start: Cell<bool>,
     /// The highest rendition that has had a picture since the last one was stopped.
     highest_rendition: Cell<u8>,
     /// Whether an input has been read, and is not yet counted.
@@ -63,6 +65,7 @@ impl<'a, C: Client> Sender<'a, C> {
             error: RefCell::default(),
             is_standby: Cell::new(false),
             has_sent: Cell::new(false),
+            has_discarded_start: Cell::new(false),
             highest_rendition: Cell::new(0),
             is_sending: Cell::new(false),
             is_closed: Cell::new(false),
@@ -90,6 +93,11 @@ impl<'a, C: Client> Sender<'a, C> {
             let mut source = self.source.borrow_mut();
             self.delivery.borrow_mut().is_file_incomplete |= self.mode == InputMode::File && source.is_command();
             self.record_error(source.start(&mut self.totals.borrow_mut()));
+            if state.has_live_predecessor && source.is_live_broadcast_pipe() {
+                self.has_discarded_start.set(true);
+                let result = source.discard_backlog(true, &mut self.totals.borrow_mut());
+                self.record_error(result.map(|it| self.delivery.borrow_mut().record_refused_frames(it.count)));
+            }
         }
         self.recipient_change.notify_one();
     }
@@ -249,6 +257,9 @@ impl<'a, C: Client> Sender<'a, C> {
         self.delivery.borrow_mut().unsent_data_count += u64::from(is_call_data && result.is_err());
         match result {
             Ok(()) => {
+                if self.has_discarded_start.get() && !self.has_sent.get() {
+                    self.delivery.borrow_mut().clear_trailing_frames();
+                }
                 self.totals.borrow_mut().sent_frame_count += frame_count;
                 self.delivery.borrow_mut().record_sent_frames();
                 self.delivery.borrow_mut().has_sent_data |= is_call_data;
@@ -304,14 +315,20 @@ impl<'a, C: Client> Sender<'a, C> {
         };
         // Only a file or a broadcast is offered before its first recipient.
         let recipient = self.recipient_count.get().max(1);
+        let precedes_start = self.recipient_count.get() == 0;
         while !self.is_closed.get() {
-            if self.get_recipient() == Some(recipient) {
+            if precedes_start && self.has_discarded_start.get() {
+                self.source.borrow_mut().handle_discarded_input(input);
+                break;
+            } else if self.get_recipient() == Some(recipient) {
                 match self.client.send_frames(input.frames.clone(), input.capture_time).await {
                     Err(Error::Seal(SealError::Paused)) if can_wait => {}
                     result => return result,
                 }
             } else if !can_wait || self.recipient_count.get() > 0 {
                 break;
+            } else {
+                self.source.borrow_mut().read_ahead();
             }
             tokio::time::sleep(RETRY_INTERVAL).await;
         }

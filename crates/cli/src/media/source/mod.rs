@@ -38,6 +38,8 @@ const PAUSE_TIMEOUT: Duration = Duration::from_millis(150);
 const BLOCKING_CHUNK_COUNT: usize = 2;
 /// How far a call reads a live pipe ahead, so that a backlog forms here, where its age is known, and not in the encoder.
 const LIVE_CHUNK_COUNT: usize = 1024;
+/// For this long after its start, a broadcast that is not yet live keeps a live pipe's encoder from building a backlog.
+const READ_AHEAD_DURATION: Duration = Duration::from_secs(3);
 /// What a command that follows the advice is told at the answer, and the frames that it must make of that.
 const INITIAL_AUDIO_BITRATE: u64 = 32_000;
 const AUDIO_FRAMES_PER_SECOND: u64 = 50;
@@ -68,6 +70,7 @@ pub struct Source {
     /// The newest advice. A source keeps it when it dials again, whereas a listener's next caller has another path.
     audio_bitrate: u64,
     decoder: InputDecoder,
+    opened_at: Instant,
     /// When the newest input of `decoder` arrived.
     arrival_time: Instant,
     /// Runs while `producer` is pending.
@@ -125,6 +128,7 @@ impl Source {
             audio_bitrate: INITIAL_AUDIO_BITRATE,
             producer,
             decoder: InputDecoder::new(format, mode),
+            opened_at: Instant::now(),
             arrival_time: Instant::now(),
             pause_timer: None,
             has_ended: false,
@@ -150,6 +154,22 @@ impl Source {
         self.mode == InputMode::Live && self.role.is_call_party()
     }
 
+    /// Returns whether a publisher's standard input is declared as live, so that it is no file.
+    pub fn is_live_broadcast_pipe(&self) -> bool {
+        let is_live = self.mode == InputMode::Live && !self.is_mode_assumed;
+        is_live && self.role == SenderRole::Publisher && matches!(self.producer, Producer::Stdin(_))
+    }
+
+    /// Lets the producer of such a pipe go on writing, so that [`discard_backlog`](Self::discard_backlog) reaches all of it.
+    pub fn read_ahead(&mut self) {
+        if self.is_live_broadcast_pipe()
+            && self.opened_at.elapsed() < READ_AHEAD_DURATION
+            && let Producer::Stdin(reader) = &mut self.producer
+        {
+            reader.read_ahead();
+        }
+    }
+
     /// Returns whether the producer can be made to wait.
     pub fn supports_backpressure(&self) -> bool {
         matches!(self.producer, Producer::Stdin(_) | Producer::Command(_))
@@ -165,7 +185,7 @@ impl Source {
             command.audio_bitrate = self.follows_audio_bitrate.then_some(self.audio_bitrate);
             command.start();
         } else if self.is_live_call() {
-            self.discard_backlog(totals)?;
+            self.discard_backlog(true, totals)?;
         }
         self.request_keyframe();
         Ok(())
@@ -173,7 +193,7 @@ impl Source {
 
     /// Ends the input of a recipient, and stops a command. Returns the frames that were still waiting.
     pub fn stop(&mut self, totals: &mut Totals) -> Result<DiscardedFrames> {
-        let result = self.discard_backlog(totals);
+        let result = self.discard_backlog(self.is_live_call(), totals);
         if let Producer::Command(command) = &mut self.producer {
             command.stop();
             self.decoder.reset();
@@ -202,18 +222,18 @@ impl Source {
         result
     }
 
-    /// Discards all input up to now, and counts it as unsent in `totals`. In a live call, that includes the kernel's buffers.
-    fn discard_backlog(&mut self, totals: &mut Totals) -> Result<DiscardedFrames> {
+    /// Discards all input up to now, and counts it as unsent in `totals`. With `drains_pipe`, that includes a pipe's buffers.
+    pub fn discard_backlog(&mut self, drains_pipe: bool, totals: &mut Totals) -> Result<DiscardedFrames> {
         let (start_time, mut discarded) = (Instant::now(), DiscardedFrames::default());
-        let (is_live_call, decoder) = (self.is_live_call(), &mut self.decoder);
+        let decoder = &mut self.decoder;
         decoder.discard_frames(&mut discarded)?;
         let discard_bytes = |bytes: &[u8]| {
             decoder.push_bytes(bytes);
             decoder.discard_frames(&mut discarded)
         };
         match &mut self.producer {
-            Producer::Stdin(reader) if is_live_call => reader.drain_backlog(discard_bytes)?,
-            Producer::Command(command) if is_live_call => command.drain_backlog(discard_bytes)?,
+            Producer::Stdin(reader) if drains_pipe => reader.drain_backlog(discard_bytes)?,
+            Producer::Command(command) if drains_pipe => command.drain_backlog(discard_bytes)?,
             Producer::Udp(input) => {
                 while let Some(Chunk { bytes, arrival_time }) = input.take_datagram()? {
                     decoder.push_datagram(bytes);

@@ -1,5 +1,6 @@
 //! The bytes of standard input, or of a command's standard output.
 
+use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::fd::OwnedFd;
@@ -65,6 +66,8 @@ impl SharedFile {
 pub struct PipeReader {
     shared: Arc<SharedFile>,
     chunks: mpsc::Receiver<io::Result<Chunk>>,
+    /// What [`read_ahead`](Self::read_ahead) has taken from `chunks`.
+    earlier_chunks: VecDeque<io::Result<Chunk>>,
 }
 
 impl PipeReader {
@@ -72,7 +75,7 @@ impl PipeReader {
     pub fn start(descriptor: OwnedFd, max_chunk_count: usize) -> io::Result<Self> {
         let (sender, chunks) = mpsc::channel(max_chunk_count);
         let shared = Arc::new(SharedFile { file: descriptor.into(), read_lock: Mutex::default() });
-        let reader = Self { shared: shared.clone(), chunks };
+        let reader = Self { shared: shared.clone(), chunks, earlier_chunks: VecDeque::new() };
         let runtime = tokio::runtime::Handle::current();
         std::thread::Builder::new().name("blindrelay-input".into()).spawn(move || {
             let (mut buffer, mut empty_time) = (vec![0; CHUNK_LENGTH], Instant::now());
@@ -91,7 +94,16 @@ impl PipeReader {
 
     /// Returns the next chunk, or `None` at the end of the input.
     pub fn poll_chunk(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Option<Chunk>>> {
-        self.chunks.poll_recv(context).map(Option::transpose)
+        match self.earlier_chunks.pop_front() {
+            Some(chunk) => Poll::Ready(chunk.map(Some)),
+            None => self.chunks.poll_recv(context).map(Option::transpose),
+        }
+    }
+
+    /// Keeps the queued chunks, and makes room for as many more.
+    pub fn read_ahead(&mut self) {
+        let chunk_count = self.chunks.len();
+        self.earlier_chunks.extend(std::iter::from_fn(|| self.chunks.try_recv().ok()).take(chunk_count));
     }
 
     /// Passes every byte that the producer has written before this call to `handle_bytes`.
@@ -100,7 +112,7 @@ impl PipeReader {
         mut handle_bytes: impl FnMut(&[u8]) -> Result<(), E>,
     ) -> Result<(), E> {
         let _guard = self.shared.read_lock.lock();
-        while let Ok(chunk) = self.chunks.try_recv() {
+        while let Some(chunk) = self.earlier_chunks.pop_front().or_else(|| self.chunks.try_recv().ok()) {
             handle_bytes(&chunk?.bytes)?;
         }
         let (mut buffer, mut length) = (vec![0; CHUNK_LENGTH], 0);
@@ -134,4 +146,22 @@ async fn backlog_includes_the_queue_and_the_kernel_buffer() {
         reader.drain_backlog(|bytes| backlog.write_all(bytes)).unwrap();
         assert_eq!(backlog, expected);
     }
+}
+
+#[tokio::test]
+async fn read_ahead_unblocks_the_producer_and_keeps_the_order() {
+    use std::io::Write;
+
+    let (descriptor, mut writer) = io::pipe().unwrap();
+    let mut reader = PipeReader::start(descriptor.into(), 1).unwrap();
+    let expected = Vec::from_iter((0..CHUNK_LENGTH * 8).map(|index| (index % 251) as u8));
+    let bytes = expected.clone();
+    let producer = std::thread::spawn(move || writer.write_all(&bytes).unwrap());
+    while !producer.is_finished() {
+        reader.read_ahead();
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+    let mut actual = std::future::poll_fn(|context| reader.poll_chunk(context)).await.unwrap().unwrap().bytes;
+    reader.drain_backlog(|bytes| actual.write_all(bytes)).unwrap();
+    assert!(actual == expected);
 }
