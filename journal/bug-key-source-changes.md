@@ -31,7 +31,10 @@ The [first version](failover-patch.md) took a view that was 0.7 s old for an out
 An outage now shows by 0.7 s without a new view (`death_of_a_distributor_pauses_nobody_and_leaves_no_frame_unconfirmed`).
 
 **Cost.** After a distributor's death, and at a start with a dead one, confirmations are up to 5 s late, and so is the end of a file. No frame waits for them.
-The publisher cannot know whether any viewer was affected, so after such a double fault a file gives exit code 3 even if all of it arrived. SWEEP
+The publisher cannot know whether any viewer was affected, so after such a double fault a file gives exit code 3 even if all of it arrived.
+Of 1,000 random schedules (500 each from 1000005500000 and 3000005500000), 243 missed P5 before and 243 after: one seed changed each way.
+
+On real processes with a roster paused for 13 s from 1.9 s after the death, three viewers at 600 ms lacked 103 frames each, and the publisher counted 103 as undelivered. Before, it counted none of 102.
 
 ### Open: distant viewers
 

@@ -43,6 +43,7 @@ impl Viewer {
         let config = ViewerConfig { access, trust: None, zone, last_position: None };
         let mut node = ViewerNode::new(config, driver.get_now(), Entropy::from_system());
         node.require_gateways();
+        node.report_successor_captions();
         node.predict_distributor(&site_trust);
         Ok(Self {
             node,

@@ -172,6 +172,9 @@ impl Client for PublishClient {
     }
 
     async fn wait_for_delivery(&self) {
+        if let Some(captions) = &self.audience.captions {
+            captions.wait_for_piped_cues().await;
+        }
         if self.publisher.wait_for_delivery().await.delivered_frame_count > 0 {
             let live_since = *self.live_since.get_or_init(Instant::now);
             tokio::time::sleep_until((live_since + MIN_BROADCAST_DURATION).into()).await;

@@ -13,6 +13,26 @@ const INFO_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_COUNTED_INTERVAL: Duration = Duration::from_secs(1);
 /// Exceeds the captions that a publisher sends between two repeats of a caption.
 const MAX_SEEN_COUNT: usize = 32;
+/// Two publishers of one input get a cue, and date it, within this time of each other.
+const MAX_INPUT_LAG: Duration = Duration::from_millis(500);
+
+struct SeenCaption {
+    incarnation: Incarnation,
+    id: u64,
+    caption: Caption,
+    /// When it ends, or was last repeated if that is later.
+    end: Instant,
+}
+
+impl SeenCaption {
+    /// Returns whether `other` is this cue of the same input, and not that of a recording which is sent again.
+    fn is_same_cue(&self, now: Instant, other: &Caption) -> bool {
+        let starts = self.caption.start_time_us.zip(other.start_time_us);
+        now < self.end + MAX_INPUT_LAG
+            && self.caption.text == other.text
+            && starts.is_none_or(|(first, second)| Duration::from_micros(first.abs_diff(second)) < MAX_INPUT_LAG)
+    }
+}
 
 #[derive(Default)]
 pub struct TextReceiver {
@@ -22,7 +42,9 @@ pub struct TextReceiver {
     /// For how long the publisher has been heard without info, and when it last was.
     absence: Option<(Duration, Instant)>,
     /// The most recently seen first.
-    seen_captions: VecDeque<(Incarnation, u64)>,
+    seen_captions: VecDeque<SeenCaption>,
+    /// Whether a caption is reported again when another publisher sends it.
+    pub reports_successor_captions: bool,
 }
 
 impl TextReceiver {
@@ -57,15 +79,23 @@ impl TextReceiver {
     }
 
     /// Returns the captions of `extensions` that are no repeats.
-    pub fn filter_captions(&mut self, incarnation: Incarnation, extensions: Extensions) -> Vec<Caption> {
+    pub fn filter_captions(&mut self, now: Instant, incarnation: Incarnation, extensions: Extensions) -> Vec<Caption> {
         let mut captions = Vec::new();
         for (id, caption) in extensions.captions {
-            match self.seen_captions.iter().position(|seen| *seen == (incarnation, id)) {
-                Some(index) => drop(self.seen_captions.remove(index)),
-                None => captions.push(caption),
-            }
+            let own_index = self.seen_captions.iter().position(|seen| (seen.incarnation, seen.id) == (incarnation, id));
+            let is_inherited = |seen: &SeenCaption| seen.incarnation != incarnation && seen.is_same_cue(now, &caption);
+            let index = own_index.or_else(|| {
+                self.seen_captions.iter().position(is_inherited).filter(|_| !self.reports_successor_captions)
+            });
+            let end = match index.and_then(|index| self.seen_captions.remove(index)) {
+                Some(seen) => seen.end.max(now),
+                None => {
+                    captions.push(caption.clone());
+                    now + caption.duration
+                }
+            };
             self.seen_captions.truncate(MAX_SEEN_COUNT - 1);
-            self.seen_captions.push_front((incarnation, id));
+            self.seen_captions.push_front(SeenCaption { incarnation, id, caption, end });
         }
         captions
     }

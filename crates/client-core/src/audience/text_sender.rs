@@ -90,6 +90,25 @@ impl TextSender {
         }
     }
 
+    /// Records that no frame of the input follows, so the extensions wait for none.
+    pub fn end_input(&mut self, now: Instant) {
+        self.carrier_time = now;
+    }
+
+    pub fn has_unsent_caption(&self) -> bool {
+        !self.unsent_captions.is_empty()
+    }
+
+    /// Drops the unsent captions that have ended. Those of a standby were the current publisher's to send.
+    pub fn drop_ended_captions(&mut self, now: Instant) {
+        self.unsent_captions.retain(|it| now < it.expiry);
+    }
+
+    /// Gives up the captions that no frame has carried.
+    pub fn expire_unsent_captions(&mut self, now: Instant) {
+        self.unsent_captions.drain(..).for_each(|it| self.receipts.record_caption(it.id, now));
+    }
+
     fn is_idle(&self, now: Instant) -> bool {
         self.last_frame.is_none_or(|(time, _)| now >= time + IDLE_DELAY)
     }

@@ -110,24 +110,39 @@ impl PublisherNode {
     /// Needs no timer, because the heartbeat's is shorter than every interval here.
     pub(super) fn advance_audience(&mut self, now: Now) {
         self.audience.inbox.end_offers(Some(now.instant));
-        while let Some((id, is_sent)) = self.audience.text.receipts.poll_outcome(now.instant) {
+        self.report_caption_outcomes(now.instant);
+        if self.state == PublisherState::Live {
+            self.send_text(now);
+            self.request_summary(now.instant);
+            self.send_receipts(now);
+            self.pull_questions(now);
+        } else if self.state == PublisherState::Standby {
+            self.audience.text.drop_ended_captions(now.instant);
+        }
+    }
+
+    fn report_caption_outcomes(&mut self, now: Instant) {
+        while let Some((id, is_sent)) = self.audience.text.receipts.poll_outcome(now) {
             self.events.push_back(if is_sent {
                 PublisherEvent::CaptionSent { id }
             } else {
                 PublisherEvent::CaptionExpired { id }
             });
         }
-        if self.state == PublisherState::Live {
-            self.send_text(now);
-            self.request_summary(now.instant);
-            self.send_receipts(now);
-            self.pull_questions(now);
-        }
     }
 
-    fn send_text(&mut self, now: Now) {
+    /// Seals the text that waits for a frame, before the end of the broadcast. The captions of a pause expire.
+    pub(super) fn flush_text(&mut self, now: Now) {
+        self.audience.text.end_input(now.instant);
+        while self.state == PublisherState::Live && self.send_text(now) && self.audience.text.has_unsent_caption() {}
+        self.audience.text.expire_unsent_captions(now.instant);
+        self.report_caption_outcomes(now.instant);
+    }
+
+    /// Returns whether it has sealed a frame for the text.
+    fn send_text(&mut self, now: Now) -> bool {
         let Some(broadcast) = self.broadcast.as_mut().filter(|broadcast| !broadcast.sender.is_paused(now)) else {
-            return;
+            return false;
         };
         let extensions = broadcast.sender.extensions_mut();
         if extensions.is_empty() {
@@ -138,7 +153,9 @@ impl PublisherNode {
         {
             extensions.extend(mark);
             broadcast.seal_carrier(now);
+            return true;
         }
+        false
     }
 
     fn request_summary(&mut self, now: Instant) {

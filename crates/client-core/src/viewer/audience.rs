@@ -11,6 +11,11 @@ impl ViewerNode {
         self.text.info()
     }
 
+    /// Reports a caption again when the next publisher sends it, for a display that is cleared at each new incarnation.
+    pub fn report_successor_captions(&mut self) {
+        self.text.reports_successor_captions = true;
+    }
+
     /// Sends a question that only the publisher can read. [`ViewerEvent::Question`] reports what becomes of it.
     pub fn ask_question(&mut self, now: Now, text: &str) -> Result<(), AskError> {
         if self.has_ended() || self.has_broadcast_ended() || !self.info().accepts_questions {
@@ -33,7 +38,8 @@ impl ViewerNode {
             None => self.text.record_absence(now),
         };
         self.events.extend(changed_info.map(ViewerEvent::Info));
-        self.events.extend(self.text.filter_captions(incarnation, extensions).into_iter().map(ViewerEvent::Caption));
+        self.events
+            .extend(self.text.filter_captions(now, incarnation, extensions).into_iter().map(ViewerEvent::Caption));
     }
 
     /// Returns whether the info is that of a broadcast which has ended, and to which `incarnation` is a successor.

@@ -21,6 +21,8 @@ const PIPE_QUEUE_LENGTH: usize = 64;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A cue ends with its writer unless the next writer continues it within this time, as consecutive `echo` commands do.
 const CONTINUATION_TIMEOUT: Duration = Duration::from_millis(250);
+/// The longest wait for a pipe's unfinished cue at the end of the input.
+const FINAL_CUE_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct CaptionInput {
     output: Output,
@@ -30,13 +32,15 @@ pub struct CaptionInput {
     clock: RefCell<InputClock>,
     /// Whether a frame waits for the publisher, so that the input stands still.
     is_frame_pending: Cell<bool>,
+    /// Whether the pipe has supplied a cue, or a part of one, that the publisher has not taken.
+    is_cue_pending: Cell<bool>,
 }
 
 impl CaptionInput {
     /// Reads `path` if it is not a pipe or a terminal.
     pub fn open(path: PathBuf, output: Output) -> Result<Self> {
-        let (pipe_path, cues, clock, is_frame_pending) = Default::default();
-        let mut input = Self { output, pipe_path, cues, clock, is_frame_pending };
+        let (pipe_path, cues, clock, is_frame_pending, is_cue_pending) = Default::default();
+        let mut input = Self { output, pipe_path, cues, clock, is_frame_pending, is_cue_pending };
         if path.as_os_str() == "-" {
             return Err(failure!(InvalidInput, "--captions needs a file or a named pipe, and not standard input"));
         }
@@ -78,6 +82,19 @@ impl CaptionInput {
         }
     }
 
+    /// Waits at the end of the input until the publisher has the cues that were written to the pipe.
+    pub async fn wait_for_piped_cues(&self) {
+        let deadline = Instant::now() + FINAL_CUE_TIMEOUT;
+        while self.pipe_path.is_some() {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            if !self.is_cue_pending.get() {
+                return;
+            } else if Instant::now() >= deadline {
+                return self.output.print_warning("dropped a caption: the input has ended before it was complete");
+            }
+        }
+    }
+
     async fn send_due_cues(&self, publisher: &Publisher) {
         let (mut cues, mut skipped_count) = (self.cues.lock().await, 0);
         while let Some(cue) = cues.front() {
@@ -101,6 +118,7 @@ impl CaptionInput {
         let mut events = read_line_events(self.output, "--captions", path, PIPE_QUEUE_LENGTH);
         let (mut reader, mut has_writer) = (CueReader::default(), false);
         loop {
+            self.is_cue_pending.set(reader.has_open_cue());
             let event = tokio::select! {
                 biased;
                 event = events.recv() => event,
@@ -109,6 +127,7 @@ impl CaptionInput {
                     continue;
                 }
             };
+            self.is_cue_pending.set(event.is_some());
             has_writer = event != Some(LineEvent::End);
             match event {
                 Some(LineEvent::Line(text)) => {

@@ -154,3 +154,23 @@ fn channel_with_only_a_title_is_idle() {
         status["channel"]["state"] == "idle"
     });
 }
+
+#[test]
+fn cue_whose_writer_ends_with_the_input_arrives() {
+    let cluster = Cluster::start(1, 1);
+    create_pipe(&cluster, "captions");
+    let mut publisher = cluster.start_publisher("--input - --input-mode live --captions captions");
+    let viewer = cluster.start_viewer("ada", "--captions");
+    // A younger broadcast outlasts its input.
+    let end_time = std::time::Instant::now() + std::time::Duration::from_secs(3);
+    let is_playing = || {
+        publisher.write_stdin(&[1, 0, 0, 1, b'A']);
+        viewer.get_stderr().contains("playing") && std::time::Instant::now() > end_time
+    };
+    wait_until(is_playing, || viewer.get_stderr());
+    write_pipe(&cluster, "captions", "00:00.000 --> 10:00.000\nGood night\n");
+    publisher.close_stdin();
+    publisher.assert_exit(0);
+    viewer.wait_for_state("broadcast-ended");
+    assert_eq!(viewer.get_events("caption").len(), 1);
+}

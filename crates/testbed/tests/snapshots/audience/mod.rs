@@ -180,3 +180,43 @@ fn relays_add_up_the_viewers_by_rendition() {
     network.run_for(6);
     assert_eq!(get_counts(&network), (11, 1, vec![1, 2, 7]));
 }
+
+#[test]
+fn successor_repeats_no_caption_that_is_still_shown() {
+    let mut network = Network::start_with_questions(0, 1);
+    let send_captions = |network: &mut Network, cues: &[(&str, u64, u64)]| {
+        for &(text, start_s, duration_s) in cues {
+            let mut caption = Caption::new(text, Duration::from_secs(duration_s));
+            caption.start_time_us = Some(start_s * 1_000_000);
+            network.publisher.send_caption(network.now, caption).unwrap();
+        }
+        network.run_for(4);
+    };
+    send_captions(&mut network, &[("Ended", 1, 1), ("Shown", 2, 20), ("Yes", 3, 20)]);
+    network.restart_publisher(network.deployment.issue_publisher(0));
+    send_captions(&mut network, &[("Ended", 1, 1), ("Shown", 2, 20), ("Shown", 2, 20), ("Yes", 7, 20)]);
+    let texts = Vec::from_iter(list_captions(&network.viewers[0]).into_iter().map(|caption| caption.text));
+    assert_eq!(texts, ["Ended", "Shown", "Yes", "Ended", "Shown", "Yes"]);
+}
+
+#[test]
+fn captions_after_the_last_frame_arrive_or_expire_at_the_end() {
+    for is_paused in [false, true] {
+        let mut network = Network::start_with_questions(0, 1);
+        if is_paused {
+            network.cut_publisher_from_roster();
+            network.run_for(3);
+        }
+        for _ in 0..10 {
+            network.publisher.send_caption(network.now, Caption::new("Text", Duration::from_secs(60))).unwrap();
+        }
+        network.tracks.clear();
+        network.run_for_ms(50);
+        network.publisher.stop(network.now);
+        network.run_for(3);
+        let events = std::iter::from_fn(|| network.publisher.poll_event());
+        let expired_count = events.filter(|it| matches!(it, PublisherEvent::CaptionExpired { .. })).count();
+        let expected_counts = if is_paused { (0, 10) } else { (10, 0) };
+        assert_eq!((list_captions(&network.viewers[0]).len(), expired_count), expected_counts);
+    }
+}
