@@ -21,3 +21,5 @@ Restoring one key, and marking a conflict when a list finds another, would miss 
 They cost two entries for each subscriber with an own key.
 
 **Tests.** `reissue_after_a_data_loss_does_not_return_to_a_replaced_key` and `resent_activation_does_not_make_a_reissue_drop_the_own_key`.
+
+The same model read that `sync` completed an interrupted issue without that check. It now shares the check of `import` (`sync_after_an_interrupted_issue_gives_no_secret_to_a_subscriber_with_an_own_key`).

@@ -268,6 +268,23 @@ fn reissue_does_not_return_to_a_key_that_another_directory_has_changed() {
 }
 
 #[test]
+fn sync_after_an_interrupted_issue_gives_no_secret_to_a_subscriber_with_an_own_key() {
+    use blindrelay_client::store::{CredentialFile, Record, SubscriberList};
+    let cluster = Cluster::start(1, 1);
+    let other = cluster.copy_files();
+    let key = other.run_command("key create own.key");
+    other.run_command(&format!("subscriber add ada@example.org --channel news --public-key {}", key.trim()));
+    let credential = CredentialFile::load(cluster.get_path("administrator.key")).unwrap();
+    let mut list = SubscriberList::new(credential.organization, "news".into());
+    ["ada@example.org", "ben@example.org"].iter().for_each(|name| list.insert_entry(name).is_undelivered = true);
+    cluster.write_file("news.subscribers", &*list.to_sealed_text(&credential.derive_list_key()));
+    let (exit_code, sync) = cluster.run_to_exit(&crate::recovery::prepare_sync(&cluster, "ada ben", ""));
+    let tickets = cluster.read_file("new.csv");
+    assert!(tickets.contains("ben@") && !tickets.contains("ada@"), "{}", sync.get_stdout_text());
+    assert!(exit_code == 0 && sync.get_stderr().contains("own key"), "{}", sync.get_stderr());
+}
+
+#[test]
 fn reissue_after_a_data_loss_does_not_return_to_a_replaced_key() {
     use crate::recovery::{issue_ticket, lose_database, record_local_list};
     let mut cluster = Cluster::start(1, 1);

@@ -3,14 +3,14 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use blindrelay_client::admin::{ChannelError, apply_issue, plan_import};
+use blindrelay_client::admin::{apply_issue, plan_import};
 use clap::Args;
 use serde_json::json;
 
 use super::TicketOptions;
 use super::export::{RowOptions, TicketTable, list_subscribers};
 use super::issue::Issuer;
-use super::messages::convert_error;
+use super::messages::{convert_error, describe_missing_key};
 use crate::context::Context;
 use crate::expiry::format_time;
 use crate::output::format_count;
@@ -49,8 +49,7 @@ pub async fn import_subscribers(context: &Context, options: ImportOptions) -> Re
     let (existing_count, removed_names) = (plan.existing_count, [plan.removed_names, skipped_names].concat());
     let issued_count = members.len() - existing_count - removed_names.len() - plan.missing_key_names.len();
     for name in &plan.missing_key_names {
-        let error = ChannelError::MissingPublicKey((*name).to_owned());
-        context.output.print_warning(format_args!("{error}; none was issued, so add the column \"public key\""));
+        context.output.print_warning(describe_missing_key((*name).to_owned()));
     }
 
     let expiry = format_time(issuer.expiry);

@@ -85,6 +85,11 @@ fn create_unknown_names_error(list: &SubscriberList, names: &[String]) -> anyhow
     )
 }
 
+/// Returns the warning for the member `name`, who is skipped because the own key is missing.
+pub fn describe_missing_key(name: String) -> String {
+    format!("{}; none was issued, so add the column \"public key\"", ChannelError::MissingPublicKey(name))
+}
+
 /// Prints warnings and progress on standard error.
 pub struct Printer {
     pub output: Output,
@@ -115,6 +120,7 @@ impl Observer for Printer {
             Warning::PublicKeyDropped(name) => format!(
                 "{name} was removed once, so the ticket is not for the listed public key; pass the key to keep it"
             ),
+            Warning::PublicKeyMissing(name) => describe_missing_key(name),
             Warning::UnlistedSubscribers(count) => {
                 format!("the roster has {}, whose names are not in this list", format_count(count, "more subscriber"))
             }

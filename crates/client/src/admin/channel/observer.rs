@@ -49,6 +49,8 @@ pub enum Warning {
     RenewalsUnconfirmed(AdminError),
     /// The subscriber with this name was removed once, so the new ticket is not for the listed public key.
     PublicKeyDropped(String),
+    /// A synchronization skips the member with this name, whose own key is neither given nor listed.
+    PublicKeyMissing(String),
     /// The roster has this many subscribers whom the list does not name.
     UnlistedSubscribers(usize),
     /// The roster lacks this many removals of pseudonyms without an entry.

@@ -7,8 +7,9 @@ use blindrelay_proto::SubscriberId;
 use super::comparison::Comparison;
 use super::error::Outcome::HoldersUnknown;
 use super::error::{ChannelError, Result, WithOutcome};
-use super::issue_plan::{IssuePlan, Recipient};
+use super::issue_plan::{IssuePlan, Recipient, plan_import};
 use super::migration::UPGRADE_GAP_SERIAL;
+use super::observer::Warning;
 use super::record::{Repair, SubscriberRecord};
 use super::session::ChannelAdmin;
 use super::standing::Standing;
@@ -127,9 +128,20 @@ pub async fn plan_sync<'a>(
     holders.subscribers.sort_unstable();
     holders.subscribers.dedup_by_key(|(id, _)| *id);
     let is_recovery = policy.records_local_list && comparison.gap_serial > UPGRADE_GAP_SERIAL;
-    let (changes, mut issue) = classify_names(list, members, &names, &comparison.records, &holders, is_recovery);
+    let (mut changes, mut issue) = classify_names(list, members, &names, &comparison.records, &holders, is_recovery);
     if !policy.readmits_members {
         issue.readmitted.clear();
+    }
+    let undelivered =
+        issue.issued.iter().filter(|(index, _)| comparison.records[*index].standing == Standing::Undelivered);
+    let undelivered = Vec::from_iter(undelivered.map(|(_, member)| *member));
+    if !undelivered.is_empty() {
+        let skipped_names = BTreeSet::from_iter(plan_import(channel, &undelivered, false).await?.missing_key_names);
+        issue.issued.retain(|(_, member)| !skipped_names.contains(member.name.as_str()));
+        changes.new_names.retain(|name| !skipped_names.contains(name));
+        skipped_names
+            .iter()
+            .for_each(|name| channel.observer.handle_warning(Warning::PublicKeyMissing((*name).into())));
     }
     let repeated_ids = comparison.find_lost_ids(admin, list).await.with_outcome(HoldersUnknown)?;
     let (expired_names, unverified_names) =
