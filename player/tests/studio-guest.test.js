@@ -179,3 +179,19 @@ test("a reloaded studio tells the holder of a revoked link so", async (context) 
   await guest.pressButton("Call");
   await guest.waitForState("revoked", "The editor has withdrawn this link");
 });
+
+test("an open studio says that its guest's link has expired, and creates another", async (context) => {
+  const cluster = await startStudioCluster(context);
+  const studio = (await StudioPage.openStudio(browser, cluster)).closeAfter(context);
+  await studio.page.setViewportSize(PHONE.viewport);
+  const link = await studio.createLink("Grace");
+  await studio.waitForText("#guest-state", "Not here yet");
+  await studio.page.evaluate("window.realNow = Date.now; Date.now = () => realNow() + 8 * 86_400_000; undefined");
+  await studio.waitForText("#guest-state", "Their link has expired");
+  assert.equal(await studio.page.isVisible("#link"), false);
+  await studio.saveScreenshot("expired-guest-link");
+  await studio.page.evaluate("Date.now = realNow; undefined");
+  await studio.pressButton("Revoke the link");
+  assert.notEqual(await studio.createLink("Henry"), link);
+  await studio.waitForText("#guest-state", "Not here yet");
+});

@@ -24,6 +24,7 @@ export class GuestView {
   /** The name in the current link, if there is one. */
   #name = "";
   #inviteId = "";
+  #expiryMs = Infinity;
   #isListening = false;
   #stateName = "connecting";
   /** @type {{ index: number, isConnected: boolean } | undefined} */
@@ -89,11 +90,11 @@ export class GuestView {
   async loadInvite() {
     const rows = await this.#worker.callMethod("listInvites");
     const hasRevokedInvite = await this.#worker.callMethod("hasRevokedInvite");
-    const { id = "", name = "" } = rows.find(({ expiryMs }) => expiryMs > Date.now()) ?? {};
+    const { id = "", name = "", expiryMs = Infinity } = rows.find((row) => row.expiryMs > Date.now()) ?? {};
     if (id !== this.#inviteId) {
       this.#discardConversation();
     }
-    [this.#inviteId, this.#name] = [id, name];
+    [this.#inviteId, this.#name, this.#expiryMs] = [id, name, expiryMs];
     if ((this.#name || hasRevokedInvite) && !this.#isListening) {
       this.#isListening = true;
       await this.#worker.callMethod("startListener");
@@ -140,15 +141,25 @@ export class GuestView {
     setShown("hang-up", call !== undefined);
     setShown("put-on-air", isConnected && this.#program.isOnAir);
     setShown("safety", isConnected);
+    if (this.#hasExpiredLink()) {
+      this.#link.showLink("", "");
+    }
     if (focused?.closest("#guest [hidden]")) {
       getElement("guest-heading", HTMLElement).focus();
     }
+  }
+
+  #hasExpiredLink() {
+    return !this.#call && this.#expiryMs <= Date.now();
   }
 
   /** @param {boolean} isOnAir */
   #describeState(isOnAir) {
     if (!this.#name) {
       return "One guest can join from a link, with nothing to install.";
+    }
+    if (this.#hasExpiredLink()) {
+      return "Their link has expired. Revoke it to create a new one.";
     }
     const advice = isExposed() ? "Their messages are hidden while you share." : "Use the messages.";
     const offAirText = this.#program.isRequested
