@@ -8,6 +8,8 @@ import { AudioOutput } from "./audio-output.js";
 const MAX_QUEUED_COUNT = 4000;
 /** Bounds the contexts of a stream whose sample rate changes with every packet. */
 const MAX_OUTPUT_COUNT = 4;
+/** Playback waits for a decoder that is fewer packets behind than this, about 2 s. */
+const MAX_AWAITED_COUNT = 100;
 
 /** Web Audio mixes only these numbers of channels down. Of any other it plays the first two, and so drops the speech. */
 const MIXED_CHANNEL_COUNTS = [1, 2, 4, 6];
@@ -50,10 +52,15 @@ export class AudioTrack {
   #outputs = [];
   #gain = 1;
   #statistics;
+  #handleDecoded;
 
-  /** @param {Statistics} statistics */
-  constructor(statistics) {
+  /**
+   * @param {Statistics} statistics
+   * @param {(time: number) => void} handleDecoded Gets the presentation time of each packet that is worth waiting for.
+   */
+  constructor(statistics, handleDecoded) {
     this.#statistics = statistics;
+    this.#handleDecoded = handleDecoded;
   }
 
   /** Whether the browser withholds sound until the user acts. */
@@ -157,7 +164,11 @@ export class AudioTrack {
       this.#outputs.push(new AudioOutput(sampleRate, this.#gain, this.#statistics));
       this.#outputs.splice(0, this.#outputs.length - MAX_OUTPUT_COUNT).forEach(({ context }) => context.close());
     }
-    this.#outputs.at(-1)?.queue.push({ time: this.#decodingTimes.shift() ?? data.timestamp / 1000, buffer });
+    const time = this.#decodingTimes.shift() ?? data.timestamp / 1000;
+    this.#outputs.at(-1)?.queue.push({ time, buffer });
+    if (this.#decodingTimes.length < MAX_AWAITED_COUNT) {
+      this.#handleDecoded(time);
+    }
     data.close();
     this.#statistics.decodedAudioCount += 1;
   }

@@ -16,6 +16,8 @@ const MAX_VIDEO_LEAD_MS = 4000;
 const MAX_VIDEO_LAG_MS = 12_000;
 /** A track has stopped once the other has arrived without it for this long. */
 const MAX_ABSENCE_MS = 5000;
+/** Fewer late packets in a row may be those that a decoder has held through a gap of the stream. */
+const MIN_LATE_OUTPUT_COUNT = 10;
 /** A longer step between two pictures is a pause, and no frame rate. */
 export const MAX_PICTURE_INTERVAL_MS = 10_000;
 
@@ -62,6 +64,7 @@ export class Playback {
   #audioArrival = -Infinity;
   /** When the first audio since the last picture arrived. */
   #audioOnlySince = Infinity;
+  #lateOutputCount = 0;
   /** The presentation time that is playing, in ms. */
   position = -Infinity;
 
@@ -70,7 +73,7 @@ export class Playback {
    * @param {Statistics} statistics
    */
   constructor(canvas, statistics) {
-    this.audio = new AudioTrack(statistics);
+    this.audio = new AudioTrack(statistics, (time) => this.#waitForDecoder(time));
     this.video = new VideoTrack(canvas, statistics);
   }
 
@@ -175,6 +178,18 @@ export class Playback {
     }
     this.#audioOnlySince = Infinity;
     this.video.addPicture({ ...picture, timestamp: picture.timestamp + Math.round(this.#videoShiftMs * 1000) });
+  }
+
+  /**
+   * Raises the delay once packets keep being due before they are decoded, as on an overloaded device.
+   * @param {number} time
+   */
+  #waitForDecoder(time) {
+    const [now, { timeline }] = [performance.now(), this.#audioClock];
+    this.#lateOutputCount = time < timeline.getPosition(now) ? this.#lateOutputCount + 1 : 0;
+    if (this.#lateOutputCount >= MIN_LATE_OUTPUT_COUNT) {
+      timeline.recordFrame(now, time);
+    }
   }
 
   #skipAudioBacklog() {

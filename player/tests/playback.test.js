@@ -221,3 +221,31 @@ test("a stream of recovery points continues within a GOP of a stall of the page"
     assert.ok(gapsMs.length > 0 && maxGapMs < 1500, `no picture for ${maxGapMs} ms after a stall of ${stallMs} ms`);
   }
 });
+
+test("audio waits for a decoder that is up to 2 s late, and returns to its delay afterwards", () => {
+  for (const decodingMs of [300, 1500, 5000]) {
+    const simulation = new Simulation();
+    for (let now = 0; now < 60_000; now += PACKET_DURATION_MS) {
+      simulation.audioDecodingMs = now >= 5000 && now < 30_000 ? decodingMs : 0;
+      simulation.advanceUntil(now);
+      simulation.playback.addFrame(createPacket(now));
+      assert.ok(now < 1000 || now - simulation.playback.position < 2500, `the delay at ${now} ms is too long`);
+    }
+    const playedCount = simulation.listAudioStarts().filter((timeMs) => timeMs >= 10_000 && timeMs < 30_000).length;
+    assert.ok(decodingMs > 2000 || playedCount > 900, `${playedCount} packets played with decodingMs ${decodingMs}`);
+    const delayMs = simulation.now - simulation.playback.position;
+    assert.ok(delayMs < 500, `delayMs is ${delayMs} after decodingMs ${decodingMs}`);
+  }
+});
+
+test("a packet that the decoder holds through a gap does not raise the delay", () => {
+  const simulation = new Simulation();
+  for (let now = 0; now < 10_000; now += PACKET_DURATION_MS) {
+    simulation.advanceUntil(now);
+    simulation.audioDecodingMs = now >= 5000 && now < 8000 ? Infinity : 0;
+    if (now <= 5000 || now >= 8000) {
+      simulation.playback.addFrame(createPacket(now));
+    }
+  }
+  assert.ok(simulation.now - simulation.playback.position < 500);
+});

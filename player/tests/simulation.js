@@ -6,7 +6,7 @@ import { Playback } from "../src/playback.js";
 
 export const PACKET_DURATION_MS = 20;
 const TICK_INTERVAL_MS = 5;
-/** @type {(() => unknown)[]} */
+/** @type {{ createMs: number, run(): unknown }[]} */
 const pendingTasks = [];
 
 export class FakeVideoDecoder {
@@ -34,7 +34,7 @@ class FakeAudioDecoder {
     // As in a browser, the output comes in a later task, and `close` discards it.
     this.decode = () => {
       const data = { numberOfChannels: 0, sampleRate: this.#config?.sampleRate, close() {} };
-      pendingTasks.push(() => this.state === "closed" || output(data));
+      pendingTasks.push({ createMs: performance.now(), run: () => this.state === "closed" || output(data) });
     };
   }
   /** @param {AudioDecoderConfig} config */
@@ -123,6 +123,8 @@ export function createPacket(presentationMs, numberOfChannels = 1, sampleRate = 
 /** Replaces `performance.now` of the process. */
 export class Simulation {
   now = 0;
+  /** How long the audio decoder holds each packet. */
+  audioDecodingMs = 0;
   /** @type {{ drawMs: number, presentationMs: number }[]} */
   pictures = [];
 
@@ -146,7 +148,9 @@ export class Simulation {
 
   /** Lets the audio decoder output its packets. */
   runTasks() {
-    pendingTasks.splice(0).forEach((task) => task());
+    while ((pendingTasks[0]?.createMs ?? Infinity) + this.audioDecodingMs <= this.now) {
+      pendingTasks.shift()?.run();
+    }
   }
 
   listAudioStarts() {
