@@ -15,5 +15,6 @@ In four runs with Chromium, two of them in a background tab, the track stopped 7
 **Cost.** A list takes about 7 ms in Chromium on PulseAudio, and 0.5 ms in Firefox. A change of the microphone leaves a short silence.
 
 **What remains.** Up to one interval and one list of the default microphone's sound can be sent, and more on a starved machine.
+If the sound server restarts without the chosen microphone, Firefox sends silence, and still lists the device and calls its track live. Only the empty level bar shows that.
 
-**Tests.** "a chosen microphone closes when PulseAudio moves its stream…" and "the previous microphone closes…" in `call-audio.test.js`.
+**Tests.** "a chosen microphone closes when PulseAudio moves its stream…" and "the previous microphone closes…" in `call-audio.test.js`, which also has the expected failure.

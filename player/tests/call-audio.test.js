@@ -70,7 +70,11 @@ async function launchWithSound(context, sound) {
   return browser;
 }
 
-test("a chosen microphone closes when PulseAudio moves its stream to the default one, also in a background tab", async (context) => {
+/**
+ * Returns a desk that has opened the microphone "Changer" of a sound server whose default is "Laptop".
+ * @param {import("node:test").TestContext} context
+ */
+async function openChosenMicrophone(context) {
   const [cluster, sound] = await Promise.all([startCallCluster(context, 1), SoundServer.start(["Speaker"], true)]);
   await sound.connectMicrophone("Laptop");
   await sound.connectMicrophone("Changer");
@@ -79,6 +83,21 @@ test("a chosen microphone closes when PulseAudio moves its stream to the default
   await desk.page.selectOption("#microphone-choice", { label: "Changer" });
   await desk.pressButton("Check microphone");
   await desk.waitForText("#microphone", "Mute");
+  return { desk, sound };
+}
+
+test("expected failure: the default microphone is not captured before the next list of devices", async (context) => {
+  const { desk, sound } = await openChosenMicrophone(context);
+  await desk.page.evaluate(
+    "new Promise((resolve) => (navigator.mediaDevices.enumerateDevices = () => (resolve(), new Promise(() => {}))))",
+  );
+  await sound.disconnectDevice("Changer");
+  assert.notEqual(await sound.runCommand("list short source-outputs"), "", "the bug no longer shows");
+  assert.equal(await desk.page.innerText("#microphone-label"), "Mute", "the bug no longer shows");
+});
+
+test("a chosen microphone closes when PulseAudio moves its stream to the default one, also in a background tab", async (context) => {
+  const { desk, sound } = await openChosenMicrophone(context);
   await desk.setHidden(true);
   await sound.disconnectDevice("Changer");
   await desk.waitForText("#notice", "The microphone was disconnected");
