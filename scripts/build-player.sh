@@ -35,7 +35,7 @@ build_site() {
     echo "$site_directory"
 }
 
-shared_paths=({connector,dom,driver,site,start-time,tunnels,video-track}.js)
+shared_paths=({connector,dom,driver,site,start-time,tunnels,video-track,web-socket}.js)
 build_site viewer viewer player "${shared_paths[@]}" index.html style.css viewer {audio-output,audio-track,controls,main,page-state,playback,states,timeline,worker}.js
 build_site source source/module call "${shared_paths[@]}" rpc.js call media source
 build_site desk desk/module desk "${shared_paths[@]}" rpc.js storage.js call credential media desk

@@ -5,6 +5,8 @@
 
 /** @import { Bytes } from "./messages.js" */
 
+import { connectWebSocket } from "./web-socket.js";
+
 const PENALTY_DURATION_MS = 300_000;
 /** With fewer penalties than this, no handshake waits. */
 const FREE_PENALTY_COUNT = 2;
@@ -60,19 +62,12 @@ const MAX_PROBE_FAILURE_COUNT = 6;
  * @returns {Promise<boolean>}
  */
 async function probeGateway(url) {
-  try {
-    const socket = new WebSocket(url.replace("https:", "wss:"));
-    const timer = setTimeout(() => socket.close(), GATEWAY_PROBE_TIMEOUT_MS);
-    const isOpen = await new Promise((resolve) => {
-      socket.addEventListener("open", () => resolve(true));
-      socket.addEventListener("close", () => resolve(false));
-    });
-    clearTimeout(timer);
-    socket.close();
-    return isOpen;
-  } catch {
-    return false;
-  }
+  const controller = new AbortController();
+  const timer = setTimeout(() => controller.abort(), GATEWAY_PROBE_TIMEOUT_MS);
+  const socket = await connectWebSocket(url.replace("https:", "wss:"), controller.signal);
+  clearTimeout(timer);
+  socket?.close();
+  return socket !== undefined;
 }
 
 /**

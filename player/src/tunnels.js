@@ -5,6 +5,7 @@
 
 import { Connector, closeTransport } from "./connector.js";
 import { probeSite } from "./site.js";
+import { connectWebSocket, isFirefox } from "./web-socket.js";
 
 /** A congested tunnel drops further messages, which the link repairs or gives up. */
 const MAX_BUFFERED_LENGTH = 64 * 1024;
@@ -35,7 +36,7 @@ export const uplinkPlan = { hasVideo: false };
 
 /**
  * @typedef {{ send(message: Bytes): void, close(): void }} Tunnel
- * @typedef {Tunnel & { getPendingCount(): number, shortenQueue(): void }} Session
+ * @typedef {Tunnel & { getPendingCount(): number, setQueueShort(isShort: boolean): void }} Session
  * @typedef {{ handleOpened(): void, handleMessage(message: Uint8Array): void, handleClosed(): void }} TunnelListener
  */
 
@@ -50,15 +51,9 @@ export const uplinkPlan = { hasVideo: false };
  * @returns {Tunnel}
  */
 export function openTunnel(url, certificateHashes, listener, isUplink, isReturn = false) {
-  try {
-    return url.startsWith("https:")
-      ? openStripedTunnel(url, certificateHashes, listener, isUplink, isReturn)
-      : openWebSocket(url, listener);
-  } catch {
-    // The constructor throws for a URL that the page may not use, such as ws: from https:.
-    queueMicrotask(listener.handleClosed);
-    return { send() {}, close() {} };
-  }
+  return url.startsWith("https:")
+    ? openStripedTunnel(url, certificateHashes, listener, isUplink, isReturn)
+    : openWebSocket(url, listener);
 }
 
 /**
@@ -82,10 +77,7 @@ function openStripedTunnel(url, certificateHashes, listener, isUplink, isReturn)
   };
   const addSession = () => {
     const extraListener = {
-      handleOpened() {
-        openSessions.push(session);
-        openSessions.forEach((other) => other.shortenQueue());
-      },
+      handleOpened: () => void openSessions.push(session),
       // The relay asks whether the link has moved to this session. Without an answer, it keeps sending on the main one.
       handleMessage() {},
       handleClosed() {
@@ -111,8 +103,7 @@ function openStripedTunnel(url, certificateHashes, listener, isUplink, isReturn)
         busyPeriodCount = periodLength >= MIN_STRIPED_LENGTH ? busyPeriodCount + 1 : 0;
         if (busyPeriodCount >= 2 || (hasVideo && periodLength >= MIN_CALL_LENGTH)) {
           lastBusyTime = now;
-          const isFirefoxVideo =
-            (hasVideo || periodLength >= MIN_VIDEO_LENGTH) && globalThis.navigator?.userAgent.includes("Firefox/");
+          const isFirefoxVideo = (hasVideo || periodLength >= MIN_VIDEO_LENGTH) && isFirefox();
           addSessions(isFirefoxVideo ? MAX_FIREFOX_SESSION_COUNT : MAX_SESSION_COUNT);
         } else if (!isUplink && now >= lastBusyTime + STRIPING_TIMEOUT_MS) {
           closeExtraSessions();
@@ -124,6 +115,7 @@ function openStripedTunnel(url, certificateHashes, listener, isUplink, isReturn)
         periodLength < (hasVideo ? MIN_CALL_LENGTH : MIN_STRIPED_LENGTH) &&
         message.length > MAX_KEEPALIVE_LENGTH
       ) {
+        main.setQueueShort(false);
         return main.send(message);
       }
       // Sessions take turns, except that one which the browser holds back is passed over.
@@ -131,6 +123,7 @@ function openStripedTunnel(url, certificateHashes, listener, isUplink, isReturn)
         other.getPendingCount() < best.getPendingCount() ? other : best,
       );
       openSessions = [...openSessions.filter((other) => other !== session), session];
+      session.setQueueShort(openSessions.length > 1);
       session.send(message);
     },
     close() {
@@ -152,6 +145,7 @@ function openWebTransport(target, listener) {
   let writer;
   // The writer's `desiredSize` is no measure of congestion: in Chromium it is 0 after every write.
   let pendingCount = 0;
+  let queueLimit = MAX_OUTGOING_DATAGRAM_COUNT;
   let isClosed = false;
   const handleSessionEnd = () => {
     // A further session may end by its idle timeout, which says nothing about the gateway.
@@ -191,8 +185,14 @@ function openWebTransport(target, listener) {
   return {
     getPendingCount: () => pendingCount,
     // A write completes once the browser's queue has room, so only a short queue shows that the session is behind.
-    shortenQueue: () =>
-      void Object.assign(transport?.datagrams ?? {}, { outgoingHighWaterMark: 1, outgoingMaxBufferedDatagrams: 1 }),
+    // But each write then waits for the browser's network process, and no age limit applies to the later ones.
+    setQueueShort(isShort) {
+      const count = isShort ? 1 : MAX_OUTGOING_DATAGRAM_COUNT;
+      if (transport && count !== queueLimit) {
+        queueLimit = count;
+        Object.assign(transport.datagrams, { outgoingHighWaterMark: count, outgoingMaxBufferedDatagrams: count });
+      }
+    },
     send(message) {
       if (writer && pendingCount < MAX_OUTGOING_DATAGRAM_COUNT) {
         pendingCount += 1;
@@ -215,22 +215,30 @@ function openWebTransport(target, listener) {
  * @returns {Tunnel}
  */
 function openWebSocket(url, listener) {
-  const socket = new WebSocket(url);
-  socket.binaryType = "arraybuffer";
-  socket.onopen = listener.handleOpened;
-  socket.onclose = listener.handleClosed;
-  socket.onmessage = ({ data }) => {
-    if (data instanceof ArrayBuffer) {
-      connector.recordMessage("websocket");
-      listener.handleMessage(new Uint8Array(data));
+  const controller = new AbortController();
+  /** @type {WebSocket | undefined} */
+  let socket;
+  connectWebSocket(url, controller.signal).then((result) => {
+    socket = result;
+    if (!socket) {
+      return listener.handleClosed();
     }
-  };
+    socket.binaryType = "arraybuffer";
+    socket.onclose = listener.handleClosed;
+    socket.onmessage = ({ data }) => {
+      if (data instanceof ArrayBuffer) {
+        connector.recordMessage("websocket");
+        listener.handleMessage(new Uint8Array(data));
+      }
+    };
+    listener.handleOpened();
+  });
   return {
     send(message) {
-      if (socket.readyState === WebSocket.OPEN && socket.bufferedAmount < MAX_BUFFERED_LENGTH) {
+      if (socket && socket.readyState === WebSocket.OPEN && socket.bufferedAmount < MAX_BUFFERED_LENGTH) {
         socket.send(message);
       }
     },
-    close: () => socket.close(),
+    close: () => controller.abort(),
   };
 }

@@ -78,7 +78,11 @@ test("only a busy tunnel or an uplink has further sessions, and it passes over o
   tunnel = openTunnel("https://relay.example.net/", [], listener, true);
   await sendDatagrams(40, 500);
   assert.deepEqual(await sendDatagrams(40, 800), Array(8).fill(10));
+  const listQueueLimits = () => sessions.map(({ datagrams }) => Reflect.get(datagrams, "outgoingHighWaterMark"));
+  assert.deepEqual(listQueueLimits(), Array(8).fill(1));
   assert.deepEqual(await sendDatagrams(101, 400), [40, ...Array(7).fill(0)]);
+  // A session that carries the audio alone must not wait for the browser after each datagram.
+  assert.deepEqual(listQueueLimits(), [64, ...Array(7).fill(1)]);
 
   Object.defineProperty(globalThis, "navigator", { value: { userAgent: "Gecko/20100101 Firefox/153.0" } });
   assert.equal((await sendDatagrams(300, 2000)).length, 8);
