@@ -27,6 +27,8 @@ and the pipe's own buffer is just as old.
 **Encoders.** A process that leaves the group, as under `timeout`, is found by an inherited variable. A new session would miss `setsid`, and a subreaper would need
 a second process of this binary, since the search must also work after SIGKILL. A listener polls for the end of its call, because its events wait behind a blocked output.
 
+**The SRT passphrase** stays an argument of ffmpeg, which `ps` shows. Reading the URL from a file through `concatf:` fails with ffmpeg 5.1 ("Invalid data").
+
 **A slow file.** On a distant link of 100 kbit/s with a short queue, a file gets about 28 kbit/s, and 12 frames are still pending at the test's
 limit. None is lost. The test passed when reliable data was written and failed after other changes; the cause is not traced.
 

@@ -13,6 +13,10 @@
 **Tests.** `caller_with_another_invite_does_not_end_a_call_that_can_resume` and `caller_with_another_invite_gets_the_line_when_the_call_times_out`.
 `replaced_caller_learns_of_its_end_after_later_calls` relied on the fault, and now replaces its caller with the same invite.
 
+Two older reproductions need the fault, and cannot pass beside this rule. In `ended-call-returns`, another invite replaces a source that is cut off for 6 s. In `listener-backlog-reaches-next-caller`,
+it follows a killed one within 3 s, and a listener cannot tell that from an outage. Both pass as adapted copies: the first with the same invite, and the second with a caller that dials 13 s after the kill,
+so that it is still retrying when the call times out. The second also passes unchanged with `revoke` and `hang-up`.
+
 ## A second device of the reporter
 
 A model that tested the clients found the same effect with two listening devices. While the one in the call was cut off for 8 s, the other refused the caller's

@@ -98,6 +98,10 @@ impl Audience {
         self.viewers.keys().for_each(|link| endpoint.send_message(*link, Flow::Control, payload.clone()));
     }
 
+    pub fn probe_media(&self, endpoint: &mut Endpoint) {
+        self.viewers.keys().for_each(|link| endpoint.probe_media(*link));
+    }
+
     /// Sets the cursor of `link` and sends the slices that it lacks at once.
     pub fn set_cursor(
         &mut self,

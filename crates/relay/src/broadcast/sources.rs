@@ -179,7 +179,10 @@ impl Broadcast {
             self.audience.send_to_all(context.endpoint, &message);
         }
         self.is_fault_reported = has_fault;
-        self.is_stalled = context.now.instant >= self.last_progress + RELAY_STALL_TIMEOUT;
+        let is_stalled = context.now.instant >= self.last_progress + RELAY_STALL_TIMEOUT;
+        if !std::mem::replace(&mut self.is_stalled, is_stalled) && is_stalled {
+            self.audience.probe_media(context.endpoint);
+        }
         (!has_fault).then_some(fault_time)
     }
 

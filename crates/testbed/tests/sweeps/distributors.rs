@@ -90,6 +90,22 @@ fn viewers_search_for_no_relay_while_the_publisher_is_down() {
     });
 }
 
+/// No later batch reveals the loss of the last one in time for its repair. The probe can be lost too, and
+/// without it about 36 blocks are.
+#[test]
+fn lossy_viewers_get_the_last_batch_before_a_pause_of_the_publisher() {
+    let format_pause = |at_s| format!("{{ at_s = {at_s}, action = 'pause', target = 'publisher:b', duration_s = 2 }}");
+    let events = [6, 12, 18].map(format_pause).join(", ");
+    let mut scenario = create_broadcast("distributor_count = 2", "viewer_count = 30", &format!("event = [{events}]"));
+    let count_skipped_blocks = |seed| {
+        scenario.seed = seed;
+        let report = simulate(&scenario, &FaultConfig::default()).report;
+        report.counters["viewer"].get("media_block_skipped").copied().unwrap_or(0)
+    };
+    let skipped_count: u64 = (1..=4).map(count_skipped_blocks).sum();
+    assert!(skipped_count <= 4, "{skipped_count} blocks were skipped in 360 pauses of a viewer");
+}
+
 #[test]
 fn viewers_leave_a_cut_off_relay_during_an_outage_of_the_publisher_or_of_its_offers() {
     for events in [

@@ -67,6 +67,12 @@ impl Endpoint {
         link.push_media(now, rewritten.as_ref().unwrap_or(batch), position);
     }
 
+    /// Repeats a part of the unacknowledged last media block of a lossy `link`, because no further one follows soon.
+    pub fn probe_media(&mut self, link: LinkId) {
+        self.mark_ready(link);
+        find_link_mut(&mut self.slots, link).into_iter().for_each(|link| link.probe_media());
+    }
+
     /// Discards the unacknowledged media of `link`, and returns the position of its oldest batch.
     pub fn abandon_media(&mut self, link: LinkId) -> Option<u64> {
         self.get_link_mut(link)?.abandon_media()

@@ -425,6 +425,17 @@ impl FlowSender {
         self.probe_count = self.probe_count.saturating_add(1);
     }
 
+    /// Plans `count` more symbols of the newest block, unless the peer has reported any of it or symbols are due.
+    pub fn plan_tail_probe(&mut self, count: usize) {
+        if let Some(offset) = self.iterate_probed_offsets(false).next()
+            && !self.blocks[offset].has_arrived
+            && !self.has_due_symbols()
+        {
+            self.blocks[offset].is_probed = true;
+            self.plan_symbols(offset, count);
+        }
+    }
+
     /// Keeps further messages until an acknowledgement arrives, if `MAX_UNHELD_PROBE_COUNT` probes have had none. They
     /// then form one batch, whereas a block for each would need its own request and answer.
     pub fn hold_messages_if_unanswered(&mut self) {

@@ -32,6 +32,8 @@ const MAX_REPEAT_QUEUE_DELAY: Duration = Duration::from_millis(100);
 const OVERLOAD_PROBE_DELAY: Duration = Duration::from_millis(250);
 /// Exceeds the bundle interval of a call, so that a continuous stream causes no probe.
 const TAIL_PROBE_DELAY: Duration = Duration::from_millis(200);
+/// No timer repeats the probe at a stall.
+const STALL_PROBE_SYMBOL_COUNT: usize = 3;
 
 /// The packets of one send.
 #[derive(Default)]
@@ -151,6 +153,14 @@ impl Link {
             if flow == Flow::Control && self.is_narrow_call() {
                 self.senders[flow as usize].hold_messages_if_unanswered();
             }
+        }
+    }
+
+    /// Reveals the loss of a whole last media block to the peer of a lossy link, which no later block does after a stall.
+    pub fn probe_media(&mut self) {
+        if self.controller.policy().repair_loss > MIN_REPEAT_LOSS && !self.is_overloaded() {
+            let sender = &mut self.senders[Flow::Media as usize];
+            sender.plan_tail_probe(STALL_PROBE_SYMBOL_COUNT);
         }
     }
 
