@@ -41,7 +41,7 @@ Only the service's clock differs, and no guarantee may depend on that. So the re
 
 **A lead of up to 30 s is waited out.** The tickets are void at once, and the command exits only when the roster's time has reached the removal's date. A renewal that follows the confirmation is then dated later in both histories
 (`renewal_undoes_an_earlier_removal_from_a_clock_that_is_seconds_ahead`). That costs a host with such a clock its lead for each 131,072 removals, and others nothing. Waiting for any lead would close the bug, but would
-hold an urgent removal's confirmation for up to a day. The command warns about every lead of over 2 s.
+hold an urgent removal's confirmation for up to a day. The command warns about every lead of over 2 s. It cannot see a smaller one, since the nodes state whole seconds.
 
 One of these tests failed once under load with `faketime: sem_open: File exists`. The semaphore is named after the process ID, and a killed process can leave it behind.
 All tests with a shifted clock now preload the library, and retry the query for its path.

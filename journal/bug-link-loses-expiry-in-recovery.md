@@ -25,6 +25,18 @@ A later tester found that a link which 0.4.0 had replaced had no limit at all. `
 ## A shorter ticket shortened the link
 
 A model that tested the recovery renewed a subscriber for a shorter time afterwards. Once that ticket had expired, the service answered `member_lapsed`, although the first one still played. A replaced link had the same fault without any loss.
-The service read the earlier limit only if it found no current one. It now takes the later of the two, unless a removal lies between them, and a replacement keeps that one. Lists also record a readmitted ticket under its current serial.
+The service read the earlier limit only if it found no current one. It now takes the later of the two, unless a removal lies between them. Lists also record a readmitted ticket under its current serial.
+
+A model that tested the fix found two regressions. A removal by 0.2.0 passed for none, so a stale list's removed ticket set the limit (`ticket_from_before_a_removal_without_a_time_sets_no_limit`).
+And a replacement kept the longer limit, which forgot the other ticket when the longer one's issuer was revoked. Only one serial is remembered, so a replacement again takes the limit of the tickets that it voids.
 
 **Test.** `shorter_reissue_does_not_shorten_a_link`.
+
+## A removed ticket set the limit
+
+The same model's record of random requests showed a link with the expiry of a removed ticket. Another directory had removed and readmitted the subscriber for a shorter time, and the service had then replaced the link.
+The first list saw only that replacement, kept its ticket's expiry for it, and restored that after a loss. No removed ticket plays, but the readmitted subscriber's link lasts too long.
+
+**Open.** The attempt let a list keep the expiry only if the removal's record showed no removal that it had missed. But a list restores a replacement as such a record too. The second list then dropped the right
+expiry as well, and the link got 503. The other list knows of the removal, but a restored expiry has no serial, and a register cannot be lowered.
+`list_that_has_missed_a_removal_does_not_extend_a_replaced_link` is expected to fail.

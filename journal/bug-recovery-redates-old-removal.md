@@ -19,4 +19,8 @@ so it cannot date a removal earlier than the roster did. A missing or damaged fi
 
 **Limit.** If the roster and the disks of all instances are lost together, and no `sync` has seen the renewal, nothing that survives orders the two events.
 
+**Open.** A model that tested the fix used a list of the real 0.2.0 that had skipped the upgrade's `sync`. Such a list has the removal without a serial, so the recovery must revoke every serial up to the loss.
+A serial is also its removal's date, so the renewal loses. Skipping the repetition where an activation is recorded would help only if the events come before the lists, and the order must not matter.
+`renewal_survives_a_recovery_from_a_list_that_was_never_upgraded` is expected to fail.
+
 **Tests.** `renewal_after_a_removal_without_a_time_survives_a_data_loss`, and the same with `_and_a_restart`.

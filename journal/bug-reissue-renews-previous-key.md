@@ -23,3 +23,9 @@ They cost two entries for each subscriber with an own key.
 **Tests.** `reissue_after_a_data_loss_does_not_return_to_a_replaced_key` and `resent_activation_does_not_make_a_reissue_drop_the_own_key`.
 
 The same model read that `sync` completed an interrupted issue without that check. It now shares the check of `import` (`sync_after_an_interrupted_issue_gives_no_secret_to_a_subscriber_with_an_own_key`).
+
+A model that tested these fixes found that a readmission after a site's lapse, which writes no removal's record, did not end the key. It now records that (`readmission_after_a_lapse_ends_the_own_key`).
+
+**Open.** A `sync` that sees the service's replacement drops the void ticket and its key from the list, so after a later loss no list restores the record, and `--reissue` gives a ticket with a secret.
+Keeping the key without its serial would make it pass for one of 0.2.0, which a removal may have ended, so it needs a new list format. Such a subscriber already holds a link with a secret.
+`own_key_outlasts_a_replacement_and_a_data_loss` is expected to fail.

@@ -24,6 +24,8 @@ A record in the roster would be no fix: a second directory may create the same c
 history after a loss starts with that loss's gap serial, in a line outside the encrypted record. Earlier releases ignore the line, and drop it when they write, which only brings the report back.
 Whoever can forge the line can also delete the list, which silences `status` too.
 
+The first version gave the line to a list that had only the names from a `sync`, as a model that tested it found. Those now count as history, also for an administrator (`list_with_only_names_from_before_a_data_loss_is_reported`).
+
 A list that was lost with the roster and created again looks the same. No file then knows of its removals, so [the recovery](../docs/operations.md#lost-databases) has the operator repeat them.
 
 **Tests.** `monitor_does_not_report_a_channel_from_after_a_data_loss` and `channel_from_after_a_data_loss_is_reported_only_after_the_next_loss`.

@@ -231,11 +231,13 @@ impl Member<'_> {
         let is_valid = |expiry| expiry > Some(UnixTime(clock_time.into()));
         // The earlier limit holds beside a later ticket's, unless a removal lies between them.
         let revoked_serial = record.get_subscriber().revoked_serial;
-        let keeps_earlier_limit = get_removal_time(revoked_serial).is_none()
+        let keeps_earlier_limit = revoked_serial == Serial(0)
             || [ReadmittedSerial, LegacyOwnSerial].iter().any(|field| record.get_value(*field) == revoked_serial.0);
         let expiry =
             if keeps_earlier_limit { current_expiry.max(replaced_expiry) } else { current_expiry.or(replaced_expiry) };
-        if matches!(operation, Operation::ReplaceLink(_)) && is_valid(current_expiry) && expiry == current_expiry {
+        // A longer limit under the serial 0 is that of a ticket whose own record is lost.
+        let keeps_restored_limit = expiry != current_expiry && record.get_value(ExpirySerial) == 0;
+        if matches!(operation, Operation::ReplaceLink(_)) && is_valid(current_expiry) && !keeps_restored_limit {
             self.write_entries(&[ExpirySerial.create_entry(next_serial.0)]).await?;
         }
         // While the ticket is valid, a member keeps getting the link that the release 0.4.0 has handed out.

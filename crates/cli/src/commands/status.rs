@@ -275,7 +275,7 @@ async fn find_rollback(context: &Context, session: &AdminSession) -> Result<Opti
 fn has_ticket_before(list: &SubscriberList, gap_serial: Serial) -> bool {
     list.entries.values().any(|entry| {
         entry.tickets.iter().any(|ticket| ticket.serial < gap_serial)
-            || (entry.tickets.is_empty() && entry.expiry.is_some())
+            || (entry.tickets.is_empty() && (entry.expiry.is_some() || !entry.is_undelivered))
     })
 }
 

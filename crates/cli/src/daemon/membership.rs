@@ -136,13 +136,16 @@ impl StartFile {
         Self { path, start: members.get_first_start() }
     }
 
+    /// Writes on another thread, so that a stalled disk delays no request.
     fn store_change(&mut self, members: &Members) {
-        let start = members.get_first_start();
-        if std::mem::replace(&mut self.start, start) != start
-            && let Some(Err(error)) = start.map(|start| start.save(&self.path))
-        {
-            warn!(%error, "the time of the first start is not stored; only removals by 0.2.0 or earlier need it");
-        }
+        let Some(start) = members.get_first_start().filter(|start| Some(*start) != self.start) else { return };
+        self.start = Some(start);
+        let path = self.path.clone();
+        tokio::task::spawn_blocking(move || {
+            if let Err(error) = start.save(path) {
+                warn!(%error, "the time of the first start is not stored; only removals by 0.2.0 or earlier need it");
+            }
+        });
     }
 }
 

@@ -271,3 +271,19 @@ fn channel_from_after_a_data_loss_is_reported_only_after_the_next_loss() {
     issue_ticket(&cluster, "add", "cy");
     commands.iter().for_each(|command| cluster.assert_failure(command, 3, "--record-local-list"));
 }
+
+#[test]
+fn list_with_only_names_from_before_a_data_loss_is_reported() {
+    let mut cluster = Cluster::start(1, 1);
+    cluster.run_command("credential create monitor");
+    let other = cluster.copy_files();
+    issue_ticket(&cluster, "add", "ada");
+    other.run_command(&crate::recovery::prepare_sync(&other, "ada", ""));
+    remove_subscriber(&cluster, "ada");
+    lose_database(&mut cluster, None);
+    wait_until(|| cluster.roster[0].fetch_path("/health").0 == 200, String::new);
+    issue_ticket(&other, "add", "ben");
+    for command in ["status --credential monitor.key", "status"] {
+        assert_eq!(other.run_to_exit(command).0, 3, "{command}");
+    }
+}

@@ -120,6 +120,20 @@ impl RosterClient {
         self.merge_registers(timeout, Table::OwnKeys.get_id(channel), entries).await
     }
 
+    /// Records that the readmissions of `subscribers`, each with its next serial, end their earlier own keys.
+    pub async fn end_own_keys(
+        &self,
+        timeout: Duration,
+        channel: StreamId,
+        subscribers: Vec<(SubscriberId, Serial)>,
+    ) -> Result<(), AdminError> {
+        let table = Table::OwnKeys.get_id(channel);
+        let values = self.read_registers(timeout, table, subscribers.iter().map(|(id, _)| *id).collect()).await?;
+        let holders = subscribers.into_iter().zip(values).filter(|(_, value)| *value != Register::default());
+        let entries = holders.map(|((id, serial), _)| (get_end_key(id), create_value(serial.0)));
+        self.merge_registers(timeout, table, entries.collect()).await
+    }
+
     /// Returns whether [`record_own_keys`](Self::record_own_keys) has reached the next serial of each of `subscribers`,
     /// or only the membership service has revoked a serial since.
     pub async fn check_own_keys(
@@ -135,13 +149,19 @@ impl RosterClient {
         let indices =
             Vec::from_iter((0..values.len()).filter(|index| !results[*index] && get_key_serial(*index).0 > 0));
         let ids = Vec::from_iter(indices.iter().map(|index| subscribers[*index].0));
-        let (readmissions, records) = tokio::try_join!(
+        let (end_serials, readmissions, records) = tokio::try_join!(
+            self.read_registers(
+                timeout,
+                Table::OwnKeys.get_id(channel),
+                ids.iter().copied().map(get_end_key).collect()
+            ),
             self.read_field(timeout, channel, MemberField::ReadmittedSerial, ids.clone()),
             self.read_field(timeout, channel, MemberField::RemovalRecord, ids)
         )?;
-        for (index, (readmission, record)) in indices.into_iter().zip(readmissions.into_iter().zip(records)) {
+        for (offset, index) in indices.into_iter().enumerate() {
+            let end_serial = end_serials[offset].revoked_serial.max(records[offset].get_next_serial());
             results[index] =
-                readmission.get_next_serial() == subscribers[index].1 && record.revoked_serial < get_key_serial(index);
+                readmissions[offset].get_next_serial() == subscribers[index].1 && end_serial <= get_key_serial(index);
         }
         Ok(results)
     }
@@ -341,6 +361,10 @@ impl RosterClient {
         }
         Ok(renewals)
     }
+}
+
+fn get_end_key(id: SubscriberId) -> SubscriberId {
+    SubscriberId(truncate(&hash_parts("blindrelay own key end", &[&id.0])))
 }
 
 fn get_version_key(id: SubscriberId) -> SubscriberId {

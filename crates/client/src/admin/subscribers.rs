@@ -223,6 +223,8 @@ impl Admin {
         }
         if is_readmission {
             self.lift_suspensions(channel, &issued).await?;
+            let readmitted = issued.iter().filter(|(id, _)| readmitted_ids.contains(id));
+            self.roster.end_own_keys(self.timeout, channel, readmitted.copied().collect()).await?;
         }
         let min_serial = self.roster.reserve_min_serial(self.timeout, channel, &issued, &readmitted_ids).await?;
         self.roster.record_own_keys(self.timeout, channel, own_keys).await?;

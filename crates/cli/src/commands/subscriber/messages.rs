@@ -111,7 +111,8 @@ impl Observer for Printer {
             Warning::Rollback(removal_count) => describe_rollback(&self.list, removal_count),
             Warning::RollbackRepaired => "restored the removals that the local list records".to_owned(),
             Warning::FastClock(lead) => format!(
-                "this host's clock is {} s ahead of the roster's, so the removal outranks renewals for that long; correct the wrong clock",
+                "this host's clock is {} s ahead of the roster's; correct the wrong one, since that delays removals, and \
+                 beyond 30 s lets them outrank later renewals",
                 lead.as_secs()
             ),
             Warning::RenewalsUnconfirmed(cause) => {

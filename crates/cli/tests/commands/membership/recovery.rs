@@ -212,6 +212,26 @@ fn renewal_after_a_removal_without_a_time_survives_a_data_loss_and_a_restart() {
     assert_renewal_outranks_undated_removal(true);
 }
 
+/// An open bug: journal/bug-recovery-redates-old-removal.md.
+#[test]
+#[should_panic(expected = "the renewal is refused")]
+fn renewal_survives_a_recovery_from_a_list_that_was_never_upgraded() {
+    use blindrelay_client::store::{CredentialFile, Record, SubscriberList};
+    let mut cluster = start_cluster(1);
+    // The release 0.2.0 listed a removal without its register.
+    let credential = CredentialFile::load(cluster.get_path("administrator.key")).unwrap();
+    let mut list = SubscriberList::new(credential.organization, "news".into());
+    list.insert_entry("ada@example.org").is_removed = true;
+    cluster.write_file("news.subscribers", &*list.to_sealed_text(&credential.derive_list_key()));
+    let service = Instance::start(&cluster, "");
+    service.process.wait_for_stderr("serving");
+    let renewal_time = get_now().wall.0;
+    service.set_status("ada", "active", renewal_time);
+    lose_database(&mut cluster, None);
+    record_local_list(&cluster, "ada");
+    assert_eq!(service.set_status("ada", "active", renewal_time), "active", "the renewal is refused");
+}
+
 fn assert_renewal_outranks_undated_removal(is_service_restarted: bool) {
     for is_list_first in [true, false] {
         let mut cluster = start_cluster(1);
@@ -226,6 +246,7 @@ fn assert_renewal_outranks_undated_removal(is_service_restarted: bool) {
         assert_eq!(service.set_status("ada", "active", renewal_time), "active");
         wait_until(|| get_now().wall.0 > renewal_time + 1, String::new);
 
+        wait_until(|| cluster.get_path("membership.key.start").exists(), || service.process.get_stderr());
         let running_service = (!is_service_restarted).then_some(service);
         lose_database(&mut cluster, None);
         let service = running_service.unwrap_or_else(|| Instance::start(&cluster, ""));
@@ -350,4 +371,38 @@ fn shorter_reissue_does_not_shorten_a_link() {
     let expiry = service.get_link_expiry("added").unwrap();
     service.replace_link("added", 300).unwrap();
     assert!(expiry < expiries[0] && service.get_link_expiry("added") == Ok(expiry), "a removed ticket sets the limit");
+}
+
+/// An open bug: journal/bug-link-loses-expiry-in-recovery.md.
+#[test]
+#[should_panic(expected = "the removed ticket has set the limit")]
+fn list_that_has_missed_a_removal_does_not_extend_a_replaced_link() {
+    let mut cluster = start_cluster(1);
+    let service = Instance::start(&cluster, "");
+    let other = cluster.copy_files();
+    issue_ticket(&cluster, "add", "ada");
+    remove_subscriber(&other, "ada");
+    issue_ticket(&other, "readmit --valid-for 1h", "ada");
+    service.replace_link("ada", 100).unwrap();
+    let expiry = service.get_link_expiry("ada").unwrap();
+    cluster.run_command(&prepare_sync(&cluster, "ada", ""));
+    lose_database(&mut cluster, None);
+    [&cluster, &other].iter().for_each(|workspace| _ = record_local_list(workspace, "ada"));
+    assert_eq!(service.get_link_expiry("ada").unwrap(), expiry, "the removed ticket has set the limit");
+}
+
+/// An open bug: journal/bug-reissue-renews-previous-key.md.
+#[test]
+#[should_panic(expected = "the ticket is not for the own key")]
+fn own_key_outlasts_a_replacement_and_a_data_loss() {
+    let mut cluster = start_cluster(1);
+    let service = Instance::start(&cluster, "");
+    let key = cluster.run_command("key create own.key");
+    issue_ticket(&cluster, &format!("add --public-key {}", key.trim()), "ada");
+    service.replace_link("ada", 100).unwrap();
+    cluster.run_command(&prepare_sync(&cluster, "ada", ""));
+    lose_database(&mut cluster, None);
+    record_local_list(&cluster, "ada");
+    let exit_code = cluster.run_to_exit("subscriber add ada@example.org --channel news --reissue").0;
+    assert_eq!(exit_code, 2, "the ticket is not for the own key");
 }

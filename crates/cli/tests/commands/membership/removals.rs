@@ -91,16 +91,47 @@ fn ticket_of_a_revoked_administrator_gives_no_link() {
     names.iter().for_each(|name| issue_ticket(&cluster, "add --valid-for 1h", name));
     let expiries = names.map(|name| service.get_link_expiry(name));
     service.replace_link("ben", 100).unwrap();
-    for name in ["ada-2", "ben-2", "cy"] {
+    for name in ["ada-2", "ben-2", "cy", "dee"] {
         issue_ticket(&cluster, "add --reissue --credential second.key", name);
     }
+    service.replace_link("dee", 100).unwrap();
+    issue_ticket(&cluster, "add --reissue --valid-for 1h", "dee-2");
+    service.replace_link("dee", 200).unwrap();
     cluster.run_command("credential revoke second");
     cluster.run_command("manifest push");
     wait_until(|| service.get_link("cy") == Err("member_lapsed".into()), || "the ticket gives a link".into());
     assert_eq!(service.replace_link("cy", 100), Err("member_lapsed".into()));
     assert_eq!(names.map(|name| service.get_link_expiry(name)), expiries);
+    assert!(service.get_link("dee").is_ok(), "the valid administrator's ticket is forgotten");
     issue_ticket(&cluster, "add --reissue", "cy-2");
     assert!(service.get_link("cy").is_ok());
+}
+
+#[test]
+fn ticket_from_before_a_removal_without_a_time_sets_no_limit() {
+    let cluster = start_cluster(1);
+    let admin = connect_admin(&cluster, "administrator.key");
+    let (channel, id) = (admin.get_channel("news"), admin.list_pseudonyms("ada@example.org").unwrap()[0]);
+    block_on(admin.restore_registers(channel, Serial(0), vec![(id, Register::removed(Serial(1)))])).unwrap();
+    issue_ticket(&cluster, "readmit --valid-for 1h", "ada");
+    let service = Instance::start(&cluster, "");
+    let expiry = service.get_link_expiry("ada").unwrap();
+    // A `sync` writes this for a list of the release 0.2.0 that has missed the removal.
+    block_on(admin.restore_renewals(channel, None, &[(id, Serial(0))], UnixTime(get_now().wall.0 + 86_400))).unwrap();
+    assert_eq!(service.get_link_expiry("ada"), Ok(expiry));
+}
+
+#[test]
+fn readmission_after_a_lapse_ends_the_own_key() {
+    let cluster = start_cluster(1);
+    let service = Instance::start(&cluster, "");
+    let key = cluster.run_command("key create own.key");
+    issue_ticket(&cluster, &format!("add --public-key {}", key.trim()), "ada");
+    service.set_status("ada", "lapsed", 100);
+    issue_ticket(&cluster, "readmit", "ada-2");
+    service.set_status("ada", "active", 200);
+    service.replace_link("ada", 300).unwrap();
+    issue_ticket(&cluster, "add --reissue", "ada-3");
 }
 
 #[test]

@@ -40,8 +40,9 @@ impl ListFile {
     }
 }
 
+/// Returns whether `list` has more than the first issue's announcement.
 fn has_history(list: &SubscriberList) -> bool {
-    !list.registers.is_empty() || list.entries.values().any(|entry| entry.expiry.is_some() || entry.is_removed)
+    !list.registers.is_empty() || list.entries.values().any(|entry| entry.expiry.is_some() || !entry.is_undelivered)
 }
 
 impl ListStore for ListFile {
