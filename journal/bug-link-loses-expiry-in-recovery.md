@@ -37,6 +37,9 @@ And a replacement kept the longer limit, which forgot the other ticket when the 
 The same model's record of random requests showed a link with the expiry of a removed ticket. Another directory had removed and readmitted the subscriber for a shorter time, and the service had then replaced the link.
 The first list saw only that replacement, kept its ticket's expiry for it, and restored that after a loss. No removed ticket plays, but the readmitted subscriber's link lasts too long.
 
-**Open.** The attempt let a list keep the expiry only if the removal's record showed no removal that it had missed. But a list restores a replacement as such a record too. The second list then dropped the right
-expiry as well, and the link got 503. The other list knows of the removal, but a restored expiry has no serial, and a register cannot be lowered.
+A model that tested the fixes showed the same when the replacement came between the two lists. A list now records a ticket that followed a revocation under that serial, and raises the member's expiry serial to it.
+So the latest readmission sets the limit in any order (`replacement_between_two_lists_takes_the_limit_of_the_readmission`).
+
+**Open.** That fails where a `sync` has seen the replacement before the loss, because a list keeps no serial of a void ticket. The attempt let a list keep the expiry only if the removal's record showed no removal that it had missed. But a list restores a replacement as such a record too. The second list then dropped the right
+expiry as well, and the link got 503.
 `list_that_has_missed_a_removal_does_not_extend_a_replaced_link` is expected to fail.

@@ -15,3 +15,6 @@ The service decides by that record, and the commands by the register. The model 
 **Cost.** The commands read three more registers for each member whom a site has lapsed, in one more step.
 
 **Test.** `sync_removes_a_member_whose_event_came_between_a_removal_and_its_readmission`.
+
+**Open.** Until that link, a `sync` copies the raised register into its list. A second loss in that time restores it as a removal, which refuses the member until an activation with the current time or a readmission.
+Not copying it would lose a removal that a command has really made there, since the register looks the same. `readmitted_member_without_a_link_outlasts_two_data_losses` is expected to fail.

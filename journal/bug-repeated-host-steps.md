@@ -20,7 +20,8 @@ A second model followed the documents as a newcomer, and found these:
 | --- | --- | --- |
 | With needrestart, which Ubuntu has, an upgrade restarted all roster nodes in a row | It restarts every service whose binary apt has replaced | The package excludes its services. `.ci/run` checks the file |
 | After a new `organization create`, `start` and `site` succeeded, and the old tickets still played | A host kept any manifest that listed its node | Both refuse, and the operations guide has the steps |
-| A relay whose key was replaced kept running with the old one | `enable --now` restarts nothing | A service whose manifest is replaced is restarted |
+| A relay whose key was replaced kept running with the old one | `enable --now` restarts nothing | `install` marks the host, and `start` restarts it. The first fix looked at the manifest, which the old process may already have stored |
+| A relay beside a gateway got `browsers.conf` with its new key, and could not bind its port | It counted as new | An enabled gateway prevents that |
 | `install` did not list a node whose line was a comment, and joined its line to a last one without a line break | It searched and appended to the raw text | It skips comments, and ends the last line |
 | A relay could be installed on a site's host, and a site on a roster gateway's | Only `site` checked, and only relays | Both check |
 | `site` succeeded for a name that served something else | It took any unknown block for the player | It refuses one that does not mention the player, and warns about one that it cannot judge |

@@ -373,6 +373,43 @@ fn shorter_reissue_does_not_shorten_a_link() {
     assert!(expiry < expiries[0] && service.get_link_expiry("added") == Ok(expiry), "a removed ticket sets the limit");
 }
 
+#[test]
+fn replacement_between_two_lists_takes_the_limit_of_the_readmission() {
+    let mut cluster = start_cluster(1);
+    let service = Instance::start(&cluster, "");
+    let other = cluster.copy_files();
+    issue_ticket(&cluster, "add", "ada");
+    remove_subscriber(&other, "ada");
+    issue_ticket(&other, "readmit --valid-for 1h", "ada");
+    let expiry = service.get_link_expiry("ada").unwrap();
+    lose_database(&mut cluster, None);
+    record_local_list(&cluster, "ada");
+    service.replace_link("ada", 100).unwrap();
+    record_local_list(&other, "ada");
+    cluster.run_command(&prepare_sync(&cluster, "ada", ""));
+    assert_eq!(service.get_link_expiry("ada"), Ok(expiry));
+}
+
+/// An open bug: journal/bug-removed-state-gives-link.md.
+#[test]
+#[should_panic(expected = "the readmitted member is refused")]
+fn readmitted_member_without_a_link_outlasts_two_data_losses() {
+    let mut cluster = start_cluster(1);
+    let service = Instance::start(&cluster, "");
+    let other = cluster.copy_files();
+    service.set_status("ada", "active", 100);
+    remove_subscriber(&other, "ada");
+    issue_ticket(&cluster, "readmit", "ada");
+    for _ in 0..2 {
+        lose_database(&mut cluster, None);
+        record_local_list(&other, "ada");
+        service.set_status("ada", "active", 100);
+        record_local_list(&cluster, "ada");
+        cluster.run_command(&prepare_sync(&cluster, "ada", "--yes"));
+    }
+    assert!(service.get_link("ada").is_ok(), "the readmitted member is refused");
+}
+
 /// An open bug: journal/bug-link-loses-expiry-in-recovery.md.
 #[test]
 #[should_panic(expected = "the removed ticket has set the limit")]

@@ -1,6 +1,6 @@
 //! Whether a subscriber has a valid ticket, by the list's tickets and the roster's record of renewals.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use blindrelay_net::get_now;
 use blindrelay_proto::{Serial, SubscriberId, Trust, UnixTime, VerifyingKey};
@@ -11,6 +11,7 @@ use super::comparison::Comparison;
 use super::migration::{UPGRADE_GAP_SERIAL, get_migrated_expiry};
 use super::record::SubscriberRecord;
 use super::standing::Standing;
+use crate::admin::MemberField::ExpirySerial;
 use crate::admin::{Admin, AdminError, Renewal};
 use crate::store::{SubscriberEntry, SubscriberList};
 
@@ -156,7 +157,8 @@ pub(super) async fn find_expired_names<'a>(
 }
 
 /// Records the listed expiries of `names` that the roster may lack. Those from before a data loss, and those without a
-/// serial, go under the serial 0, by which the membership service limits a link if it finds no other expiry.
+/// serial, go under the serial 0, by which the membership service limits a link if it finds no other expiry. One that has
+/// followed a revocation raises the [`ExpirySerial`] instead, so that it outranks those of a list that missed the revocation.
 /// `names` are the leading names of `comparison`.
 pub(super) async fn record_link_expiries(
     admin: &Admin,
@@ -164,8 +166,10 @@ pub(super) async fn record_link_expiries(
     names: &[&str],
     comparison: &Comparison,
 ) -> Result<(), AdminError> {
-    let mut groups = ExpiryGroups::new();
+    let (mut groups, mut expiry_serials) = (ExpiryGroups::new(), Vec::new());
     for (entry, record) in list_holders(list, names, comparison) {
+        let listed = list.get_register(&record.id);
+        let fallback_serial = if listed.revoked_serial > Serial(0) { listed.get_next_serial() } else { Serial(0) };
         let is_replaced = comparison.replaced_ids.contains(&record.id);
         let revoked_serial = record.register.revoked_serial;
         for ticket in &entry.tickets {
@@ -173,7 +177,12 @@ pub(super) async fn record_link_expiries(
             let needs_fallback = if is_valid { ticket.serial < comparison.gap_serial } else { is_replaced };
             // A list or publisher restores a readmission without its expiry.
             let current_serial = (is_valid && revoked_serial > Serial(0)).then(|| record.register.get_next_serial());
-            for serial in needs_fallback.then_some(Serial(0)).into_iter().chain(current_serial) {
+            if needs_fallback && fallback_serial > Serial(0) {
+                expiry_serials.push((ExpirySerial.get_key(record.id), ExpirySerial.create_entry(fallback_serial.0).1));
+            }
+            for serial in
+                BTreeSet::from_iter(needs_fallback.then_some(fallback_serial).into_iter().chain(current_serial))
+            {
                 groups
                     .entry((list.issuers.get(ticket.issuer_index), ticket.expiry))
                     .or_default()
@@ -184,7 +193,11 @@ pub(super) async fn record_link_expiries(
             groups.entry((None, expiry)).or_default().push((record.id, Serial(0)));
         }
     }
-    restore_groups(admin, list, groups).await.or_else(|error| if error.is_roster_full() { Ok(()) } else { Err(error) })
+    let write_records = async {
+        restore_groups(admin, list, groups).await?;
+        admin.write_registers(ExpirySerial.get_table(list.get_channel()), expiry_serials).await
+    };
+    write_records.await.or_else(|error| if error.is_roster_full() { Ok(()) } else { Err(error) })
 }
 
 /// Records the list's tickets from before a data loss as renewals, for those of `names` who have had an issue since:
