@@ -43,13 +43,29 @@ The model has one register for each field. It omits the quorums, aliases, expiri
 
 ## Cost
 
-- A removal by command reads four more registers for each subscriber. Removing 40,000 from five nodes over an uplink of 2 Mbit/s took 146 s and 36.4 MB, against 95 s and 23.4 MB in 0.4.0 (one run each).
-  A write that returns its merged registers would save one of the reads. Skipping the read of activations where no service has recorded its start would save another, but misses those of a service of 0.4.0.
-  [Packed requests](bulk-removals.md) have since removed the bytes instead.
-With three nodes at a round trip of 100 ms, a replacement took 1.4 s instead of 5.4 s, and a renewal 0.8 s instead of 3.5 s. A lapse took 1.1 s, and an unchanged link 0.3 s.
-A member has 3 entries at first and 9 after a lapse and renewal, as before, and no more after further ones.
+Release builds of 0.4.0 and of this design ran alternately, three times each, on three CPUs of an AMD EPYC whose other CPUs were overloaded. Each run had a new cluster on loopback.
+For a request or a single removal, it had three roster nodes, and gives the median of five members, who were activated, linked, replaced and lapsed in that order. A UDP proxy added the round trip to the roster.
+The bulk commands had one node, and the removal followed an import. The figures include the [packed requests](bulk-removals.md) and faster writes of the same release.
 
-- A command's removal reads four more registers of each subscriber, in two more round trips. It still takes two entries. Its time was not compared with an equal build of 0.4.0.
+| Operation | Round trip | 0.4.0, three runs | Records, three runs |
+| --- | --- | --- | --- |
+| Unchanged link | 100 ms | 2.07, 2.15, 2.06 s | 0.21, 0.21, 0.21 s |
+| Activation | 100 ms | 2.52, 2.60, 2.47 s | 0.53, 0.52, 0.52 s |
+| Lapse | 100 ms | 3.64, 3.72, 3.62 s | 0.74, 0.73, 0.73 s |
+| Replacement | 100 ms | 5.50, 5.76, 5.48 s | 0.97, 0.96, 0.94 s; the slowest took 1.10 s |
+| `subscriber remove` of one | 100 ms | 1.70, 1.84, 1.68 s | 1.28, 1.25, 1.26 s |
+| Unchanged link | 0 | 10, 13, 7 ms | 3, 3, 2 ms |
+| Activation | 0 | 43, 35, 17 ms | 11, 14, 11 ms |
+| Lapse | 0 | 32, 43, 21 ms | 14, 14, 12 ms |
+| Replacement, which waits for the next second | 0 | 1.25, 1.39, 1.21 s | 0.20, 0.38, 0.45 s; the slowest took 0.92 s |
+| `subscriber remove` of one | 0 | 47, 47, 29 ms | 41, 38, 46 ms |
+| `subscriber sync` of 40,000 new rows | 0 | 2.07, 2.54, 2.07 s | 1.88, 1.74, 1.22 s |
+| The same again, with no change | 0 | 1.24, 1.31, 1.20 s | 1.12, 1.08, 1.09 s |
+| `subscriber remove --file` of 400,000 | 0 | 6.49, 7.30, 4.65 s | **8.78, 8.34, 6.07 s** |
+
+- A bulk removal is 14 to 35% slower on loopback, because it reads four more registers for each subscriber. It still takes two entries. Before the packed requests, removing 40,000 from five nodes over 2 Mbit/s took 146 s and 36.4 MB, against 95 s and 23.4 MB (one run each).
+  A write that returns its merged registers would save one of the reads. Skipping the read of activations where no service has recorded its start would save another, but misses those of a service of 0.4.0.
+- A member has 3 entries at first and 9 after a lapse and renewal, as before, and no more after further ones.
 - A renewed member has a second revocation in the feeds.
 - Once a loss is accepted, every member needs a new link, and a member with an activation loses imported tickets too.
 - A lapse that a full roster cannot store counts at the present time, so it also refuses a delayed renewal.
