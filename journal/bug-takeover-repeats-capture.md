@@ -43,8 +43,12 @@ Meanwhile it reads the pipe ahead for up to 3 s, so that the backlog does not fo
 
 These are real processes on busy CPUs with 50 frames a second: three takeovers before, and six after, half of them with 2 Mbit/s.
 
-**Cost.** The predecessor stops when the roster tells it, about a round trip of the successor before that is live, and nobody sends that time. Video resumes at the next keyframe. Both are as with `udp://` or a standby.
+**Cost.** The predecessor stops when the roster tells it, about a round trip of the successor before that is live, and nobody sends that time. The video of a running encoder resumes at the next keyframe. Both are as with `udp://` or a standby.
 A relay of 0.4.0 states nothing, so the backlog is then sent as before.
+
+**Two regressions.** A model that tested the first version replaced test data with a new encoder, and had no picture for x264's default 10 s. Video whose first picture is a keyframe is now sent, because a running
+encoder's stream is joined between two (`publisher_that_replaces_a_live_one_sends_only_the_waiting_video_of_a_new_encoder`). The dropped frames also bypassed the captions' clock, so all cues of a file were
+late by their duration (`cues_of_a_file_count_from_input_that_was_left_to_the_previous_publisher`).
 
 **Options that lost.** A relay's greeting shows a crashed predecessor as live for 0.3 s, which would cost a quick restart its keyframe. A viewer could drop frames that equal recent ones, but
 two encoders give different bytes, and a recording that is sent again would lose its start.
@@ -56,4 +60,5 @@ and `read_ahead_unblocks_the_producer_and_keeps_the_order`.
 
 - What the encoder still holds at `live` looks like new input. So does what it wrote before the process was running, if the predecessor sent nothing after that: the 3 frames above.
   Frames carry no common capture time. `publisher_that_replaces_a_live_one_repeats_nothing_that_its_encoder_still_held` is expected to fail.
+- A shared stream that is joined exactly at a keyframe looks like a new encoder's, so its waiting video is repeated.
 - A pipe without `--input-mode` may carry a file, whose start must not be lost, so its backlog is sent.

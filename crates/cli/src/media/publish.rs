@@ -166,6 +166,13 @@ impl Client for PublishClient {
         result
     }
 
+    async fn skip_frames(&self, frames: &[OutgoingFrame]) {
+        if let Some((captions, frame)) = self.audience.captions.as_ref().zip(frames.first()) {
+            captions.handle_frame(&self.publisher, frame).await;
+            captions.handle_sent_frame();
+        }
+    }
+
     async fn stop_rendition(&self, rendition: u8) {
         // This fails only if the publisher has ended, which the session reports.
         let _ = self.publisher.stop_rendition(rendition).await;

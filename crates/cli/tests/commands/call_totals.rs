@@ -333,7 +333,7 @@ impl PipeBroadcast {
         let mut publisher = cluster.spawn_process(Self::COMMAND);
         write_frames(&mut publisher, 0..1);
         publisher.wait_for_state("live");
-        let viewer = cluster.start_viewer("ada", "--output -");
+        let viewer = cluster.start_viewer("ada", "--output - --captions");
         let mut broadcast = Self { cluster, publisher, viewer };
         broadcast.write_until_received(1);
         broadcast
@@ -354,9 +354,15 @@ impl PipeBroadcast {
 
     /// Starts a successor with frame 2 in its pipe, and runs `action` before the roster lets it go live.
     fn replace_publisher(&mut self, action: impl FnOnce(&mut Self)) {
+        self.replace_with_input(&[], action);
+    }
+
+    /// The same with `input` before that frame.
+    fn replace_with_input(&mut self, input: &[u8], action: impl FnOnce(&mut Self)) {
         self.cluster.roster[0].process().send_signal(Signal::Stop);
         let mut successor = self.cluster.spawn_process(Self::COMMAND);
         successor.wait_for_state("starting");
+        successor.write_stdin(input);
         write_frames(&mut successor, 2..3);
         action(self);
         self.cluster.roster[0].process().send_signal(Signal::Continue);
@@ -379,6 +385,21 @@ fn publisher_that_replaces_a_live_one_repeats_nothing_of_their_shared_pipe() {
     assert_eq!(get_total(&broadcast.publisher, "unsent_frame_count"), 1);
 }
 
+#[test]
+fn publisher_that_replaces_a_live_one_sends_only_the_waiting_video_of_a_new_encoder() {
+    const PICTURE: u8 = 2;
+    const KEYFRAME: u8 = 3;
+    for (kinds, expected_count) in [([KEYFRAME, PICTURE, PICTURE], 3), ([PICTURE, KEYFRAME, PICTURE], 0)] {
+        let input = kinds.map(|kind| [&[kind], &encode_frame(9)[1..]].concat()).concat();
+        let mut broadcast = PipeBroadcast::start();
+        broadcast.replace_with_input(&input, |broadcast| broadcast.write_until_received(3));
+        let picture_count = broadcast.viewer.get_stdout().chunks(FRAME_LENGTH).filter(|it| it[0] >= PICTURE).count();
+        assert_eq!((picture_count, broadcast.count_frames(2)), (expected_count, 0), "{kinds:?}");
+        broadcast.publisher.close_stdin();
+        broadcast.publisher.assert_exit(0);
+    }
+}
+
 /// That may be a new encoder's only keyframe.
 #[test]
 fn publisher_that_replaces_a_crashed_one_sends_what_waits_in_its_pipe() {
@@ -388,6 +409,25 @@ fn publisher_that_replaces_a_crashed_one_sends_what_waits_in_its_pipe() {
     broadcast.publisher.send_signal(Signal::Kill);
     broadcast.replace_publisher(|_| {});
     assert_eq!(broadcast.count_frames(2), 1);
+}
+
+#[test]
+fn cues_of_a_file_count_from_input_that_was_left_to_the_previous_publisher() {
+    if is_tool_missing("ffmpeg") {
+        return;
+    }
+    let mut broadcast = PipeBroadcast::start();
+    let cluster = &mut broadcast.cluster;
+    cluster.spawn_ffmpeg("-f lavfi -i sine -t 4 -c:a aac -b:a 16k -f mpegts input.ts").assert_exit(0);
+    cluster.write_file("captions.vtt", "WEBVTT\n\n00:03.000 --> 10:00.000\nText\n");
+    let input = std::fs::read(cluster.get_path("input.ts")).unwrap();
+    cluster.roster[0].process().send_signal(Signal::Stop);
+    let mut successor = cluster.spawn_process(&format!("{} --captions captions.vtt", PipeBroadcast::COMMAND));
+    successor.wait_for_state("starting");
+    successor.write_stdin(&input);
+    broadcast.write_until_received(3);
+    broadcast.cluster.roster[0].process().send_signal(Signal::Continue);
+    broadcast.viewer.wait_for_stderr("\"text\":\"Text\"");
 }
 
 /// A known issue: a frame that the successor's encoder writes late looks like a new one.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use blindrelay_proto::{Incarnation, Instant};
 
+use super::text_sender::REPEAT_INTERVAL;
 use super::{BroadcastInfo, Caption, Extensions};
 
 /// The info is cleared when the publisher has been heard without it for this long, since empty info is not repeated.
@@ -26,9 +27,11 @@ struct SeenCaption {
 
 impl SeenCaption {
     /// Returns whether `other` is this cue of the same input, and not that of a recording which is sent again.
-    fn is_same_cue(&self, now: Instant, other: &Caption) -> bool {
+    fn is_same_cue(&self, now: Instant, other: &Caption, ended_incarnation: Option<Incarnation>) -> bool {
+        // A standby holds an ended caption for `REPEAT_INTERVAL`. After an end, a new broadcast is more likely.
+        let hold_duration = if Some(self.incarnation) > ended_incarnation { REPEAT_INTERVAL } else { Duration::ZERO };
         let starts = self.caption.start_time_us.zip(other.start_time_us);
-        now < self.end + MAX_INPUT_LAG
+        now < self.end + hold_duration + MAX_INPUT_LAG
             && self.caption.text == other.text
             && starts.is_none_or(|(first, second)| Duration::from_micros(first.abs_diff(second)) < MAX_INPUT_LAG)
     }
@@ -79,11 +82,19 @@ impl TextReceiver {
     }
 
     /// Returns the captions of `extensions` that are no repeats.
-    pub fn filter_captions(&mut self, now: Instant, incarnation: Incarnation, extensions: Extensions) -> Vec<Caption> {
+    pub fn filter_captions(
+        &mut self,
+        now: Instant,
+        incarnation: Incarnation,
+        ended_incarnation: Option<Incarnation>,
+        extensions: Extensions,
+    ) -> Vec<Caption> {
         let mut captions = Vec::new();
         for (id, caption) in extensions.captions {
             let own_index = self.seen_captions.iter().position(|seen| (seen.incarnation, seen.id) == (incarnation, id));
-            let is_inherited = |seen: &SeenCaption| seen.incarnation != incarnation && seen.is_same_cue(now, &caption);
+            let is_inherited = |seen: &SeenCaption| {
+                seen.incarnation != incarnation && seen.is_same_cue(now, &caption, ended_incarnation)
+            };
             let index = own_index.or_else(|| {
                 self.seen_captions.iter().position(is_inherited).filter(|_| !self.reports_successor_captions)
             });

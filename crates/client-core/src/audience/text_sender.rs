@@ -10,7 +10,7 @@ use super::caption_receipts::CaptionReceipts;
 use super::text::normalize_message;
 use super::{BroadcastInfo, Caption, Extensions, TextError};
 
-const REPEAT_INTERVAL: Duration = Duration::from_secs(1);
+pub(super) const REPEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// Changed info is repeated for this long in any case.
 const CHANGE_DURATION: Duration = Duration::from_secs(3);
 /// Without audio or data for this long, extensions get a frame of their own.
@@ -97,11 +97,6 @@ impl TextSender {
 
     pub fn has_unsent_caption(&self) -> bool {
         !self.unsent_captions.is_empty()
-    }
-
-    /// Drops the unsent captions that have ended. Those of a standby were the current publisher's to send.
-    pub fn drop_ended_captions(&mut self, now: Instant) {
-        self.unsent_captions.retain(|it| now < it.expiry);
     }
 
     /// Gives up the captions that no frame has carried.

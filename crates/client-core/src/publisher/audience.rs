@@ -116,8 +116,6 @@ impl PublisherNode {
             self.request_summary(now.instant);
             self.send_receipts(now);
             self.pull_questions(now);
-        } else if self.state == PublisherState::Standby {
-            self.audience.text.drop_ended_captions(now.instant);
         }
     }
 

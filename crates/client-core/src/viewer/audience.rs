@@ -38,8 +38,8 @@ impl ViewerNode {
             None => self.text.record_absence(now),
         };
         self.events.extend(changed_info.map(ViewerEvent::Info));
-        self.events
-            .extend(self.text.filter_captions(now, incarnation, extensions).into_iter().map(ViewerEvent::Caption));
+        let captions = self.text.filter_captions(now, incarnation, self.ended_incarnation, extensions);
+        self.events.extend(captions.into_iter().map(ViewerEvent::Caption));
     }
 
     /// Returns whether the info is that of a broadcast which has ended, and to which `incarnation` is a successor.

@@ -107,6 +107,9 @@ pub trait Client {
         Err(Error::Closed)
     }
 
+    /// Records `frames` of the input that are not offered to [`send_frames`](Self::send_frames).
+    async fn skip_frames(&self, _frames: &[OutgoingFrame]) {}
+
     /// Tells viewers that the input no longer has `rendition`.
     async fn stop_rendition(&self, _rendition: u8) {}
 

@@ -36,8 +36,8 @@ pub struct Sender<'a, C> {
     error: RefCell<Option<anyhow::Error>>,
     is_standby: Cell<bool>,
     has_sent: Cell<bool>,
-    /// Whether the input from before the start of the broadcast was left to the previous publisher.
-    has_discarded_start: Cell<bool>,
+    /// Whether the previous publisher may have sent the input from before the start of the broadcast.
+    has_live_predecessor: Cell<bool>,
     /// The highest rendition that has had a picture since the last one was stopped.
     highest_rendition: Cell<u8>,
     /// Whether an input has been read, and is not yet counted.
@@ -65,7 +65,7 @@ impl<'a, C: Client> Sender<'a, C> {
             error: RefCell::default(),
             is_standby: Cell::new(false),
             has_sent: Cell::new(false),
-            has_discarded_start: Cell::new(false),
+            has_live_predecessor: Cell::new(false),
             highest_rendition: Cell::new(0),
             is_sending: Cell::new(false),
             is_closed: Cell::new(false),
@@ -94,9 +94,8 @@ impl<'a, C: Client> Sender<'a, C> {
             self.delivery.borrow_mut().is_file_incomplete |= self.mode == InputMode::File && source.is_command();
             self.record_error(source.start(&mut self.totals.borrow_mut()));
             if state.has_live_predecessor && source.is_live_broadcast_pipe() {
-                self.has_discarded_start.set(true);
-                let result = source.discard_backlog(true, &mut self.totals.borrow_mut());
-                self.record_error(result.map(|it| self.delivery.borrow_mut().record_refused_frames(it.count)));
+                self.has_live_predecessor.set(true);
+                self.record_error(source.mark_start(&mut self.totals.borrow_mut()));
             }
         }
         self.recipient_change.notify_one();
@@ -248,7 +247,8 @@ impl<'a, C: Client> Sender<'a, C> {
         }
         self.is_sending.set(true);
         self.stop_ended_renditions(input).await;
-        let result = self.offer_input(input).await;
+        let precedes_start = input.precedes_start || self.recipient_count.get() == 0;
+        let result = self.offer_input(input, precedes_start).await;
         self.is_sending.set(false);
 
         // A call sends only the rendition that fits.
@@ -257,7 +257,7 @@ impl<'a, C: Client> Sender<'a, C> {
         self.delivery.borrow_mut().unsent_data_count += u64::from(is_call_data && result.is_err());
         match result {
             Ok(()) => {
-                if self.has_discarded_start.get() && !self.has_sent.get() {
+                if self.has_live_predecessor.get() && !self.has_sent.get() {
                     self.delivery.borrow_mut().clear_trailing_frames();
                 }
                 self.totals.borrow_mut().sent_frame_count += frame_count;
@@ -274,7 +274,8 @@ impl<'a, C: Client> Sender<'a, C> {
                 self.totals.borrow_mut().unsent_frame_count += frame_count;
                 self.source.borrow_mut().handle_unsent_input(input);
                 self.request_keyframe();
-                if self.role == SenderRole::Standby && (!self.has_sent.get() || self.is_standby.get()) {
+                let is_standby = self.role == SenderRole::Standby && (!self.has_sent.get() || self.is_standby.get());
+                if is_standby || (self.has_sent.get() && precedes_start && self.is_repeat(input)) {
                     self.delivery.borrow_mut().clear_trailing_frames();
                 } else if !is_call_data && self.get_recipient() == recipient && !self.is_closed.get() {
                     self.delivery.borrow_mut().record_refused_frames(frame_count);
@@ -304,8 +305,13 @@ impl<'a, C: Client> Sender<'a, C> {
         self.highest_rendition.update(|highest| layers.fold(highest.min(rendition_count), u8::max));
     }
 
+    /// Returns whether viewers may have `input`, which precedes the start, from the previous publisher.
+    fn is_repeat(&self, input: &Input) -> bool {
+        self.has_live_predecessor.get() && !self.source.borrow().is_new_video(input)
+    }
+
     /// Passes `input` to the client. If it can wait, it is offered again until the client is no longer paused.
-    async fn offer_input(&self, input: &Input) -> Result<(), Error> {
+    async fn offer_input(&self, input: &Input, precedes_start: bool) -> Result<(), Error> {
         // A broadcast's live input waits only for the start. The backlog of a later pause would be sealed as fresh.
         let can_wait = match self.role {
             _ if self.mode == InputMode::File => true,
@@ -315,9 +321,9 @@ impl<'a, C: Client> Sender<'a, C> {
         };
         // Only a file or a broadcast is offered before its first recipient.
         let recipient = self.recipient_count.get().max(1);
-        let precedes_start = self.recipient_count.get() == 0;
         while !self.is_closed.get() {
-            if precedes_start && self.has_discarded_start.get() {
+            if precedes_start && self.is_repeat(input) {
+                self.client.skip_frames(&input.frames).await;
                 self.source.borrow_mut().handle_discarded_input(input);
                 break;
             } else if self.get_recipient() == Some(recipient) {

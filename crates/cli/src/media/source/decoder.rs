@@ -42,6 +42,8 @@ pub struct InputDecoder {
     broken_renditions: u8,
     /// Whether the last length-prefixed keyframe was discarded.
     is_keyframe_discarded: bool,
+    /// Whether the input's first picture was a keyframe, once one has been taken.
+    pub starts_with_keyframe: Option<bool>,
     /// Pictures that depended on one that was not sent.
     orphan_count: u64,
     /// The counts of the streams before the last [`reset`](Self::reset).
@@ -66,6 +68,7 @@ impl InputDecoder {
             has_stream_bytes: false,
             broken_renditions: 0,
             is_keyframe_discarded: false,
+            starts_with_keyframe: None,
             orphan_count: 0,
             earlier_totals: Totals::default(),
         }
@@ -204,6 +207,15 @@ impl InputDecoder {
 
     /// Returns the next frame, or the renditions of the next picture.
     pub fn take_frames(&mut self) -> Result<Option<Vec<OutgoingFrame>>> {
+        let frames = self.decode_frames()?;
+        if let Some(first) = frames.iter().flatten().next().filter(|first| first.frame.track == Track::Video) {
+            let has_skipped_picture = self.demultiplexer.get_stats().skipped_picture_count > 0;
+            self.starts_with_keyframe.get_or_insert(first.frame.is_keyframe && !has_skipped_picture);
+        }
+        Ok(frames)
+    }
+
+    fn decode_frames(&mut self) -> Result<Option<Vec<OutgoingFrame>>> {
         while let Some(mut units) = self.demultiplexer.poll_units() {
             for unit in units.iter().filter(|unit| unit.is_keyframe) {
                 self.broken_renditions &= !(1 << unit.rendition);

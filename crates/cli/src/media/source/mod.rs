@@ -8,6 +8,7 @@ mod process_group;
 mod synthetic;
 mod udp;
 
+use std::collections::VecDeque;
 use std::fs::{File, Metadata};
 use std::os::fd::{AsFd, OwnedFd};
 use std::pin::Pin;
@@ -49,6 +50,8 @@ pub struct Input {
     pub frames: Vec<OutgoingFrame>,
     /// Present if the frames are dropped when they are late.
     pub capture_time: Option<Instant>,
+    /// Whether [`Source::mark_start`] has found it waiting.
+    pub precedes_start: bool,
 }
 
 enum Producer {
@@ -70,6 +73,8 @@ pub struct Source {
     /// The newest advice. A source keeps it when it dials again, whereas a listener's next caller has another path.
     audio_bitrate: u64,
     decoder: InputDecoder,
+    /// The frames that waited at [`mark_start`](Self::mark_start).
+    start_backlog: VecDeque<Vec<OutgoingFrame>>,
     opened_at: Instant,
     /// When the newest input of `decoder` arrived.
     arrival_time: Instant,
@@ -128,6 +133,7 @@ impl Source {
             audio_bitrate: INITIAL_AUDIO_BITRATE,
             producer,
             decoder: InputDecoder::new(format, mode),
+            start_backlog: VecDeque::new(),
             opened_at: Instant::now(),
             arrival_time: Instant::now(),
             pause_timer: None,
@@ -160,7 +166,7 @@ impl Source {
         is_live && self.role == SenderRole::Publisher && matches!(self.producer, Producer::Stdin(_))
     }
 
-    /// Lets the producer of such a pipe go on writing, so that [`discard_backlog`](Self::discard_backlog) reaches all of it.
+    /// Lets the producer of such a pipe go on writing, so that [`mark_start`](Self::mark_start) reaches all of it.
     pub fn read_ahead(&mut self) {
         if self.is_live_broadcast_pipe()
             && self.opened_at.elapsed() < READ_AHEAD_DURATION
@@ -168,6 +174,29 @@ impl Source {
         {
             reader.read_ahead();
         }
+    }
+
+    /// Sets [`Input::precedes_start`] for all that such a pipe has supplied so far.
+    pub fn mark_start(&mut self, totals: &mut Totals) -> Result<()> {
+        let Producer::Stdin(reader) = &mut self.producer else { return Ok(()) };
+        let mut take_frames = |bytes: &[u8]| {
+            self.decoder.push_bytes(bytes);
+            while let Some(frames) = self.decoder.take_frames()? {
+                self.start_backlog.push_back(frames);
+            }
+            anyhow::Ok(())
+        };
+        take_frames(&[])?;
+        reader.drain_backlog(take_frames)?;
+        if self.decoder.starts_with_keyframe == Some(false) {
+            totals.unsent_frame_count += self.decoder.discard_partial_input();
+        }
+        Ok(())
+    }
+
+    /// Returns whether `input` is video of an encoder that has started with this command. No other publisher has sent it.
+    pub fn is_new_video(&self, input: &Input) -> bool {
+        input.frames[0].frame.track == Track::Video && self.decoder.starts_with_keyframe == Some(true)
     }
 
     /// Returns whether the producer can be made to wait.
@@ -185,7 +214,7 @@ impl Source {
             command.audio_bitrate = self.follows_audio_bitrate.then_some(self.audio_bitrate);
             command.start();
         } else if self.is_live_call() {
-            self.discard_backlog(true, totals)?;
+            self.discard_backlog(totals)?;
         }
         self.request_keyframe();
         Ok(())
@@ -193,7 +222,7 @@ impl Source {
 
     /// Ends the input of a recipient, and stops a command. Returns the frames that were still waiting.
     pub fn stop(&mut self, totals: &mut Totals) -> Result<DiscardedFrames> {
-        let result = self.discard_backlog(self.is_live_call(), totals);
+        let result = self.discard_backlog(totals);
         if let Producer::Command(command) = &mut self.producer {
             command.stop();
             self.decoder.reset();
@@ -222,18 +251,19 @@ impl Source {
         result
     }
 
-    /// Discards all input up to now, and counts it as unsent in `totals`. With `drains_pipe`, that includes a pipe's buffers.
-    pub fn discard_backlog(&mut self, drains_pipe: bool, totals: &mut Totals) -> Result<DiscardedFrames> {
+    /// Discards all input up to now, and counts it as unsent in `totals`. In a live call, that includes the kernel's buffers.
+    fn discard_backlog(&mut self, totals: &mut Totals) -> Result<DiscardedFrames> {
         let (start_time, mut discarded) = (Instant::now(), DiscardedFrames::default());
-        let decoder = &mut self.decoder;
+        discarded.count += std::mem::take(&mut self.start_backlog).len() as u64;
+        let (is_live_call, decoder) = (self.is_live_call(), &mut self.decoder);
         decoder.discard_frames(&mut discarded)?;
         let discard_bytes = |bytes: &[u8]| {
             decoder.push_bytes(bytes);
             decoder.discard_frames(&mut discarded)
         };
         match &mut self.producer {
-            Producer::Stdin(reader) if drains_pipe => reader.drain_backlog(discard_bytes)?,
-            Producer::Command(command) if drains_pipe => command.drain_backlog(discard_bytes)?,
+            Producer::Stdin(reader) if is_live_call => reader.drain_backlog(discard_bytes)?,
+            Producer::Command(command) if is_live_call => command.drain_backlog(discard_bytes)?,
             Producer::Udp(input) => {
                 while let Some(Chunk { bytes, arrival_time }) = input.take_datagram()? {
                     decoder.push_datagram(bytes);
@@ -286,6 +316,9 @@ impl Source {
 
     /// Returns the next input, or `None` at its end. After [`start`](Self::start), it must be polled again.
     pub fn poll_input(&mut self, context: &mut Context<'_>) -> Poll<Result<Option<Input>>> {
+        if let Some(frames) = self.start_backlog.pop_front() {
+            return Poll::Ready(Ok(Some(Input { frames, capture_time: None, precedes_start: true })));
+        }
         loop {
             if let Some(mut frames) = self.decoder.take_frames()? {
                 if let (Producer::Command(command), Track::Audio) = (&self.producer, frames[0].frame.track) {
@@ -293,7 +326,8 @@ impl Source {
                         (command.audio_bitrate.unwrap_or(0) / 8 / AUDIO_FRAMES_PER_SECOND) as usize;
                 }
                 let can_be_late = !self.supports_backpressure() || self.is_live_call();
-                return Poll::Ready(Ok(Some(Input { frames, capture_time: can_be_late.then_some(self.arrival_time) })));
+                let capture_time = can_be_late.then_some(self.arrival_time);
+                return Poll::Ready(Ok(Some(Input { frames, capture_time, precedes_start: false })));
             }
             if self.has_ended {
                 return Poll::Ready(self.check_file_version().and_then(|()| self.decoder.check_end()).map(|()| None));
@@ -301,7 +335,11 @@ impl Source {
             let event = match &mut self.producer {
                 Producer::Synthetic(source) => {
                     let (frames, capture_time) = ready!(source.poll_frames(context));
-                    return Poll::Ready(Ok(Some(Input { frames, capture_time: Some(capture_time) })));
+                    return Poll::Ready(Ok(Some(Input {
+                        frames,
+                        capture_time: Some(capture_time),
+                        precedes_start: false,
+                    })));
                 }
                 Producer::Stdin(reader) => {
                     reader.poll_chunk(context)?.map(|chunk| chunk.map_or(ProducerEvent::End, ProducerEvent::Bytes))
