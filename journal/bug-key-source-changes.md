@@ -28,7 +28,8 @@ No distributor may admit them before the frames are stale, because an admission 
 | A new link to a distributor starts the same wait, because a restarted one stores generations before its viewers have new sessions | The same after a quick restart | `generations_count_as_distributed_once_the_viewers_of_a_restarted_distributor_have_had_the_roster` |
 
 The [first version](failover-patch.md) took a view that was 0.7 s old for an outage. That is every view of a publisher with a round trip of 1 s, which would then pause at each death of a distributor.
-An outage now shows by 0.7 s without a new view (`death_of_a_distributor_pauses_nobody_and_leaves_no_frame_unconfirmed`).
+An outage now shows by 0.7 s without a new view. A model that tested this found that the wait for a later view lengthened the pause of a publisher with a round trip of 1.3 to 1.8 s from 0.8 to 1.3 s to 2.3 to 3.3 s.
+One whose views take over 0.7 s therefore does not wait, and only counts the frames (`death_of_a_distributor_pauses_only_a_very_distant_publisher_and_leaves_no_frame_unconfirmed`).
 
 **Cost.** After a distributor's death, and at a start with a dead one, confirmations are up to 5 s late, and so is the end of a file. No frame waits for them.
 The publisher cannot know whether any viewer was affected, so after such a double fault a file gives exit code 3 even if all of it arrived.
@@ -38,7 +39,7 @@ On real processes with a roster paused for 13 s from 1.9 s after the death, thre
 
 ### Open: distant viewers
 
-A viewer with a round trip of 600 ms reaches the next distributor after the last generation of the dead one has expired. If the roster fails in between, it still loses up to 2.5 s, and both ends report that.
+A viewer with a round trip of 600 ms reaches the next distributor after the last generation of the dead one has expired. If the roster fails in between, it still loses up to 2.5 s, and both ends report that. So can any viewer of a publisher whose round trip exceeds 0.7 s.
 The alternatives cost more than the loss:
 
 - A publisher that waits until those viewers have moved pauses the whole audience at every failure of a distributor.

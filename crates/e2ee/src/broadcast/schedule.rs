@@ -31,7 +31,7 @@ const VIDEO_TIMEOUT: Duration = Duration::from_secs(5);
 const KEYFRAME_RESOLUTION: Duration = Duration::from_millis(20);
 /// The viewers of a failed distributor get the generations that it lacks only if the roster answers until another has
 /// admitted them. That is usually within this time of the last draw that it has stored.
-pub(super) const MOVE_DURATION: Duration = Duration::from_millis(1800);
+const MOVE_DURATION: Duration = Duration::from_millis(1800);
 /// So such a generation activates only under a later view, or while no outage shows: the newest view has arrived within
 /// `MAX_VIEW_SILENCE`, and is younger than `MAX_PARTIAL_VIEW_AGE`. In an outage, the last complete generation outlasts both.
 const MAX_VIEW_SILENCE: Duration = VALIDITY.saturating_sub(MOVE_DURATION);
@@ -109,6 +109,13 @@ impl KeySchedule {
     pub fn has_roster(&self, now: Instant) -> bool {
         now < self.view_arrived_at + MAX_VIEW_SILENCE
             && self.view_time.is_some_and(|time| now < time + MAX_PARTIAL_VIEW_AGE)
+    }
+
+    /// Returns whether the viewers of a distributor that is silent since `reported_at` count as moved. Views that arrive
+    /// late would show that only after a pause, so a distant publisher does not wait for them.
+    pub fn may_assume_move(&self, reported_at: Instant) -> bool {
+        let is_distant = |time| self.view_arrived_at >= time + MAX_VIEW_SILENCE;
+        self.view_time.is_some_and(|time| time >= reported_at + MOVE_DURATION || is_distant(time))
     }
 
     pub fn is_paused(&self, now: Instant) -> bool {

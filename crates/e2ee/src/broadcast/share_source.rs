@@ -10,7 +10,7 @@ use blindrelay_proto::{ChannelSecret, DistributorId, Entropy, Instant, Now};
 use zeroize::Zeroizing;
 
 use super::offer::{Offer, SHARE_LIFETIME};
-use super::schedule::{KeySchedule, MOVE_DURATION};
+use super::schedule::KeySchedule;
 use super::share_store::ShareStore;
 use crate::audit::SecretName;
 use crate::epoch::{Epoch, derive_generation_secret};
@@ -179,8 +179,7 @@ impl ShareSource {
         let Some(progress) = self.progress.iter_mut().find(|it| it.id == distributor).filter(is_new) else { return };
         *progress = Progress { id: distributor, generation, reported_at: now, missed_draw_count: 0 };
         schedule.mark_usable(generation);
-        let is_abandoned =
-            |it: &&Progress| it.is_silent() && schedule.view_time() >= Some(it.reported_at + MOVE_DURATION);
+        let is_abandoned = |it: &&Progress| it.is_silent() && schedule.may_assume_move(it.reported_at);
         let responsive = self.progress.iter().filter(|progress| !is_abandoned(progress));
         let common_generation = responsive.map(|progress| progress.generation).fold(generation, u64::min);
         schedule.handle_update_stored(now, common_generation);

@@ -419,13 +419,13 @@ fn publisher_confirms_no_frame_whose_key_distant_viewers_lack() {
 }
 
 #[test]
-fn death_of_a_distributor_pauses_nobody_and_leaves_no_frame_unconfirmed() {
-    for (rtt_ms, duration_s) in [(20, 1), (600, 20), (1000, 20)] {
+fn death_of_a_distributor_pauses_only_a_very_distant_publisher_and_leaves_no_frame_unconfirmed() {
+    for (rtt_ms, duration_s, max_pause_ms) in [(20, 1, 0), (600, 20, 0), (1000, 20, 0), (1500, 20, 1100)] {
         let events = create_growing_queue("publisher:b", rtt_ms).replace(
             "},]",
-            &format!("}}, {{ at_s = 10, action = 'kill', target = 'distributor:random', duration_s = {duration_s} }}]"),
+            &format!("}}, {{ at_s = 15, action = 'kill', target = 'distributor:random', duration_s = {duration_s} }}]"),
         );
-        let bounds = "[expect]\n'publisher.paused_ms' = { max = 0 }";
+        let bounds = format!("[expect]\n'publisher.paused_ms' = {{ max = {max_pause_ms} }}");
         let scenario = create_broadcast("distributor_count = 2", "viewer_count = 4", &format!("{events}{bounds}"));
         assert_seeds_pass(&scenario, 4, |scenario| {
             let report = simulate(scenario, &FaultConfig::default()).report;
