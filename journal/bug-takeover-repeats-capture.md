@@ -32,7 +32,7 @@ A model that tested the fix gave two `publish --input - --input-mode live` the s
 
 **Cause.** The command sent what had waited in its pipe, because a restarted encoder's backlog has its only keyframe. The roster cannot tell the two cases apart: it shows a crashed predecessor as live for a second.
 
-**Fix.** The relay can. Before its subscription it states the age of the predecessor's newest frame (`PredecessorFrame`). If that is from after the successor's start, the successor drops its input up to the state `live`.
+**Fix.** The relay can. Before its subscription it states the age of the predecessor's newest frame (`PredecessorFrame`). If that is from after the successor's start, the successor drops its input up to that time.
 Meanwhile it reads the pipe ahead for up to 3 s, so that the backlog does not form in the encoder, where it could not be dropped.
 
 | Round trip of the successor | Frames twice: before | After | Frames that neither sent: after | After a crash and an immediate restart |
@@ -46,9 +46,10 @@ These are real processes on busy CPUs with 50 frames a second: three takeovers b
 **Cost.** The predecessor stops when the roster tells it, about a round trip of the successor before that is live, and nobody sends that time. The video of a running encoder resumes at the next keyframe. Both are as with `udp://` or a standby.
 A relay of 0.4.0 states nothing, so the backlog is then sent as before.
 
-**Two regressions.** A model that tested the first version replaced test data with a new encoder, and had no picture for x264's default 10 s. Video whose first picture is a keyframe is now sent, because a running
+**Three regressions.** A model that tested the first version replaced test data with a new encoder, and had no picture for x264's default 10 s. Video whose first picture is a keyframe is now sent, because a running
 encoder's stream is joined between two (`publisher_that_replaces_a_live_one_sends_only_the_waiting_video_of_a_new_encoder`). The dropped frames also bypassed the captions' clock, so all cues of a file were
-late by their duration (`cues_of_a_file_count_from_input_that_was_left_to_the_previous_publisher`).
+late by their duration (`cues_of_a_file_count_from_input_that_was_left_to_the_previous_publisher`). And all input up to `live` was dropped, also if the predecessor had stopped just after the successor's start
+(`publisher_sends_the_waiting_input_from_after_the_end_of_a_live_predecessor`).
 
 **Options that lost.** A relay's greeting shows a crashed predecessor as live for 0.3 s, which would cost a quick restart its keyframe. A viewer could drop frames that equal recent ones, but
 two encoders give different bytes, and a recording that is sent again would lose its start.

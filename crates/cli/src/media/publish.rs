@@ -75,7 +75,7 @@ pub async fn publish_channel(context: &Context, options: PublishOptions) -> Resu
         vacancy_deadline: Cell::new(None),
         live_since: OnceCell::new(),
         is_standby: Cell::new(options.standby),
-        has_live_predecessor: Cell::new(false),
+        predecessor_end: Cell::new(None),
         output: context.output,
     };
     let session = async {
@@ -99,7 +99,7 @@ struct PublishClient {
     vacancy_deadline: Cell<Option<Instant>>,
     live_since: OnceCell<Instant>,
     is_standby: Cell<bool>,
-    has_live_predecessor: Cell<bool>,
+    predecessor_end: Cell<Option<Instant>>,
     output: Output,
 }
 
@@ -120,7 +120,7 @@ impl PublishClient {
         if state == PublisherState::Live {
             self.live_since.get_or_init(Instant::now);
         }
-        let state = State { has_live_predecessor: self.has_live_predecessor.get(), ..describe_state(state) };
+        let state = State { predecessor_end: self.predecessor_end.get(), ..describe_state(state) };
         if is_waiting { Update::Unknown } else { Update::State(state) }
     }
 }
@@ -133,8 +133,8 @@ impl Client for PublishClient {
     async fn next_update(&self) -> Option<Update> {
         Some(match self.publisher.next_event().await? {
             PublisherEvent::State(state) => self.handle_state(state),
-            PublisherEvent::LivePredecessorReplaced => {
-                self.has_live_predecessor.set(true);
+            PublisherEvent::LivePredecessorReplaced { silence } => {
+                self.predecessor_end.set(Instant::now().checked_sub(silence));
                 Update::Unknown
             }
             PublisherEvent::KeyframeRequested => Update::KeyframeRequested,

@@ -400,6 +400,26 @@ fn publisher_that_replaces_a_live_one_sends_only_the_waiting_video_of_a_new_enco
     }
 }
 
+#[test]
+fn publisher_sends_the_waiting_input_from_after_the_end_of_a_live_predecessor() {
+    let mut broadcast = PipeBroadcast::start();
+    broadcast.cluster.roster[0].process().send_signal(Signal::Stop);
+    let mut successor = broadcast.cluster.spawn_process(PipeBroadcast::COMMAND);
+    successor.wait_for_state("starting");
+    write_frames(&mut successor, 2..3);
+    write_frames(&mut broadcast.publisher, 2..3);
+    wait_until(|| broadcast.count_frames(2) > 0, || broadcast.viewer.get_stderr());
+    broadcast.publisher.send_signal(Signal::Kill);
+    // This exceeds the errors of the two times that the successor compares.
+    sleep(Duration::from_secs(1));
+    write_frames(&mut successor, 3..4);
+    broadcast.cluster.roster[0].process().send_signal(Signal::Continue);
+    successor.wait_for_state("live");
+    broadcast.publisher = successor;
+    broadcast.write_until_received(4);
+    assert_eq!([2, 3].map(|index| broadcast.count_frames(index)), [1, 1]);
+}
+
 /// That may be a new encoder's only keyframe.
 #[test]
 fn publisher_that_replaces_a_crashed_one_sends_what_waits_in_its_pipe() {

@@ -67,7 +67,10 @@ pub enum PublisherEvent {
     Carrier(crate::tunnel::CarrierEvent),
     /// The previous publisher was still sending frames after this one had started, so viewers may have the input that has
     /// waited since then. It precedes [`PublisherState::Live`].
-    LivePredecessorReplaced,
+    LivePredecessorReplaced {
+        /// The previous publisher has sent no frame within this time.
+        silence: Duration,
+    },
     /// A joiner needs a keyframe, or video that the uplink could not carry can resume at one.
     KeyframeRequested,
     /// `take_question` has one more question.

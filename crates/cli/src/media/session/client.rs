@@ -34,9 +34,9 @@ pub struct State {
     /// Whether frames go to another recipient from now on, who must get none of the earlier live input.
     #[serde(skip)]
     pub has_new_recipient: bool,
-    /// Whether the viewers may have got the input so far from another publisher.
+    /// The viewers may have got the input up to this time from another publisher.
     #[serde(skip)]
-    pub has_live_predecessor: bool,
+    pub predecessor_end: Option<Instant>,
 }
 
 impl State {

@@ -93,9 +93,9 @@ impl<'a, C: Client> Sender<'a, C> {
             let mut source = self.source.borrow_mut();
             self.delivery.borrow_mut().is_file_incomplete |= self.mode == InputMode::File && source.is_command();
             self.record_error(source.start(&mut self.totals.borrow_mut()));
-            if state.has_live_predecessor && source.is_live_broadcast_pipe() {
+            if let Some(end) = state.predecessor_end.filter(|end| source.has_live_input_before(*end)) {
                 self.has_live_predecessor.set(true);
-                self.record_error(source.mark_start(&mut self.totals.borrow_mut()));
+                self.record_error(source.mark_start(end, &mut self.totals.borrow_mut()));
             }
         }
         self.recipient_change.notify_one();

@@ -161,7 +161,7 @@ impl Source {
     }
 
     /// Returns whether a publisher's standard input is declared as live, so that it is no file.
-    pub fn is_live_broadcast_pipe(&self) -> bool {
+    fn is_live_broadcast_pipe(&self) -> bool {
         let is_live = self.mode == InputMode::Live && !self.is_mode_assumed;
         is_live && self.role == SenderRole::Publisher && matches!(self.producer, Producer::Stdin(_))
     }
@@ -176,8 +176,13 @@ impl Source {
         }
     }
 
-    /// Sets [`Input::precedes_start`] for all that such a pipe has supplied so far.
-    pub fn mark_start(&mut self, totals: &mut Totals) -> Result<()> {
+    /// Returns whether the input is such a pipe, whose newest decoded bytes may have been written before `end`.
+    pub fn has_live_input_before(&self, end: Instant) -> bool {
+        self.is_live_broadcast_pipe() && self.arrival_time < end
+    }
+
+    /// Sets [`Input::precedes_start`] for all that such a pipe may have supplied before `end`.
+    pub fn mark_start(&mut self, end: Instant, totals: &mut Totals) -> Result<()> {
         let Producer::Stdin(reader) = &mut self.producer else { return Ok(()) };
         let mut take_frames = |bytes: &[u8]| {
             self.decoder.push_bytes(bytes);
@@ -187,7 +192,7 @@ impl Source {
             anyhow::Ok(())
         };
         take_frames(&[])?;
-        reader.drain_backlog(take_frames)?;
+        reader.drain_until(Some(end), take_frames)?;
         if self.decoder.starts_with_keyframe == Some(false) {
             totals.unsent_frame_count += self.decoder.discard_partial_input();
         }

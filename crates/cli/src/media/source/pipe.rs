@@ -109,11 +109,25 @@ impl PipeReader {
     /// Passes every byte that the producer has written before this call to `handle_bytes`.
     pub fn drain_backlog<E: From<io::Error>>(
         &mut self,
+        handle_bytes: impl FnMut(&[u8]) -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.drain_until(None, handle_bytes)
+    }
+
+    /// Like [`drain_backlog`](Self::drain_backlog), but stops at the first chunk that was written after `end`.
+    pub fn drain_until<E: From<io::Error>>(
+        &mut self,
+        end: Option<Instant>,
         mut handle_bytes: impl FnMut(&[u8]) -> Result<(), E>,
     ) -> Result<(), E> {
         let _guard = self.shared.read_lock.lock();
         while let Some(chunk) = self.earlier_chunks.pop_front().or_else(|| self.chunks.try_recv().ok()) {
-            handle_bytes(&chunk?.bytes)?;
+            let chunk = chunk?;
+            if end.is_some_and(|end| chunk.arrival_time > end) {
+                self.earlier_chunks.push_front(Ok(chunk));
+                return Ok(());
+            }
+            handle_bytes(&chunk.bytes)?;
         }
         let (mut buffer, mut length) = (vec![0; CHUNK_LENGTH], 0);
         while length < MAX_BUFFERED_LENGTH
