@@ -8,5 +8,6 @@
 | A piped cue that followed the last frame by under 0.5 s was lost, with exit code 0 and no warning | It waited for the next audio frame, or for a frame of its own after 0.5 s | The end of a broadcast first seals the waiting text. In a pause, its captions expire with a warning | `captions_after_the_last_frame_arrive_or_expire_at_the_end` |
 | The same, if its writer had just closed the pipe | The cue stays open for 0.25 s, in case another writer continues it | The end of the input waits for that, for at most 1 s | `cue_whose_writer_ends_with_the_input_arrives` |
 
-The first version made a standby drop its ended cues. A model that tested it lost the short cues between the predecessor's death and the takeover, so that was undone.
+The first version made a standby drop its ended cues. A model that tested it lost the short cues between the predecessor's death and the takeover, so that was undone. A viewer also remembered 32 cues where a standby holds 64
+(`successor_repeats_none_of_a_full_queue_of_captions`).
 The standby must go on sending those cues, for joiners and because its predecessor may have died before them. The player still takes the repeats, since it clears its captions at each new incarnation.

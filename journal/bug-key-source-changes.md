@@ -40,6 +40,7 @@ On real processes with a roster paused for 13 s from 1.9 s after the death, thre
 ### Open: distant viewers
 
 A viewer with a round trip of 600 ms reaches the next distributor after the last generation of the dead one has expired. If the roster fails in between, it still loses up to 2.5 s, and both ends report that. So can any viewer of a publisher whose round trip exceeds 0.7 s.
+A publisher that a signal stops before the outage shows still confirms those frames (17 to 31 for viewers at 1 s, none at 0.8 s). Waiting would delay each restart that follows a distributor's death.
 The alternatives cost more than the loss:
 
 - A publisher that waits until those viewers have moved pauses the whole audience at every failure of a distributor.

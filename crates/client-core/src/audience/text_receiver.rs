@@ -5,15 +5,15 @@ use std::time::Duration;
 
 use blindrelay_proto::{Incarnation, Instant};
 
-use super::text_sender::REPEAT_INTERVAL;
+use super::text_sender::{MAX_UNSENT_COUNT, REPEAT_INTERVAL};
 use super::{BroadcastInfo, Caption, Extensions};
 
 /// The info is cleared when the publisher has been heard without it for this long, since empty info is not repeated.
 const INFO_TIMEOUT: Duration = Duration::from_secs(4);
 /// The most that the time between two frames adds to that. A longer one may be an outage.
 const MAX_COUNTED_INTERVAL: Duration = Duration::from_secs(1);
-/// Exceeds the captions that a publisher sends between two repeats of a caption.
-const MAX_SEEN_COUNT: usize = 32;
+/// Exceeds the captions that a publisher sends between two repeats of a caption, and those that a standby holds.
+const MAX_SEEN_COUNT: usize = MAX_UNSENT_COUNT + 32;
 /// Two publishers of one input get a cue, and date it, within this time of each other.
 const MAX_INPUT_LAG: Duration = Duration::from_millis(500);
 

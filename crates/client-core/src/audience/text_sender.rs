@@ -20,7 +20,7 @@ const IDLE_DELAY: Duration = Duration::from_secs(1);
 /// The longest time before its start for which a caption is repeated.
 const MAX_CAPTION_LEAD: Duration = Duration::from_secs(10);
 const MAX_CAPTION_DURATION: Duration = Duration::from_secs(3600);
-const MAX_UNSENT_COUNT: usize = 64;
+pub(super) const MAX_UNSENT_COUNT: usize = 64;
 /// The most captions that are repeated, and the most new ones in a frame.
 const MAX_REPEATED_COUNT: usize = 4;
 

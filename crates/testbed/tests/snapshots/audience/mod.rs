@@ -93,11 +93,11 @@ fn outage_does_not_change_the_info() {
 #[test]
 fn long_caption_arrives_once_beside_many_short_ones() {
     let mut network = Network::start_with_questions(0, 1);
-    for duration_s in [300].into_iter().chain([1; 40]) {
+    for duration_s in [300].into_iter().chain([1; 120]) {
         network.publisher.send_caption(network.now, Caption::new("Text", Duration::from_secs(duration_s))).unwrap();
         network.run_for(1);
     }
-    assert_eq!(list_captions(&network.viewers[0]).len(), 41);
+    assert_eq!(list_captions(&network.viewers[0]).len(), 121);
 }
 
 #[test]
@@ -197,6 +197,21 @@ fn successor_repeats_no_caption_that_is_still_shown() {
     send_captions(&mut network, &[("Ended", 1, 1), ("Shown", 2, 20), ("Shown", 2, 20), ("Yes", 7, 20)]);
     let texts = Vec::from_iter(list_captions(&network.viewers[0]).into_iter().map(|caption| caption.text));
     assert_eq!(texts, ["Ended", "Shown", "Yes", "Ended", "Shown", "Yes"]);
+}
+
+#[test]
+fn successor_repeats_none_of_a_full_queue_of_captions() {
+    let mut network = Network::start_with_questions(0, 1);
+    for _ in 0..2 {
+        for index in 0..64 {
+            let mut caption = Caption::new(index.to_string(), Duration::from_secs(60));
+            caption.start_time_us = Some(0);
+            network.publisher.send_caption(network.now, caption).unwrap();
+        }
+        network.run_for(4);
+        network.restart_publisher(network.deployment.issue_publisher(0));
+    }
+    assert_eq!(list_captions(&network.viewers[0]).len(), 64);
 }
 
 #[test]
