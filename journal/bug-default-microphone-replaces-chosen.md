@@ -10,11 +10,26 @@
 The interval follows the audio context's clock, because a background tab's timers run once a second.
 In four runs with Chromium, two of them in a background tab, the track stopped 7 to 25 ms after `pactl` had removed the device. Firefox ends the track by itself.
 
-**Options that lost,** without a trial. Holding each packet until the next list would close the remaining interval, but delay every call with a chosen microphone, on all systems.
+**Faults of the first fix,** which another model found.
 
-**Cost.** A list takes about 7 ms in Chromium on PulseAudio, and 0.5 ms in Firefox. A change of the microphone leaves a short silence.
+- PulseAudio also moves the streams of a device that stops being the default, as when a webcam is plugged in. The chosen device stays listed. In Chromium on Linux, the page now reopens it when another
+  microphone appears, and once more after 1 s.
+- After a failed choice, the notice about it stayed beside the next choice, and a second failure would have opened the default device. A choice now removes the notice. It opens nothing, since the page
+  has shown the microphone as off.
 
-**What remains.** Up to one interval and one list of the default microphone's sound can be sent, and more on a starved machine.
+**Cost.** A list takes about 7 ms in Chromium on PulseAudio, and 0.5 ms in Firefox. Each change or reopening of the microphone leaves a short silence.
+
+**Tests.** In `call-audio.test.js`: "a chosen microphone closes when PulseAudio moves its stream…", "a chosen microphone is in use again…", "the previous microphone closes…", and the expected failure.
+
+## What remains
+
+The other microphone is sent until the next list or reopening. It is sent for good if the default changes between devices that were already connected, or if the chosen device is back before the next list.
+A trial of the first case showed no sign for the page: the list, its order, the default entry's label and group, and the track's settings stayed the same, and the track fired no event.
+The device menu therefore advises Firefox, whose stream the tester could not get moved.
+
+These options lost without a trial:
+
+- Holding each packet until the next list would delay every call with a chosen microphone, and cover only a device that disappears.
+- Reopening every few seconds would interrupt the speech and restart the echo canceller each time, and still send those seconds.
+
 If the sound server restarts without the chosen microphone, Firefox sends silence, and still lists the device and calls its track live. Only the empty level bar shows that.
-
-**Tests.** "a chosen microphone closes when PulseAudio moves its stream…" and "the previous microphone closes…" in `call-audio.test.js`, which also has the expected failure.

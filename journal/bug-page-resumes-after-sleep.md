@@ -18,7 +18,7 @@ The worker measures the gap, because a page's own timers also stop in a hidden t
   After a gap of only the wall clock, the worker holds its client, and probes the old sessions. An answer within 3 s lets it continue.
 - That check first took any message between 1 and 3 s after the gap for an answer. A third model woke the browser's network process 1.5 s after the page, which then got a datagram from before the sleep,
   and rang the desk again. Only the answer to a probe whose token was drawn after the gap counts now.
-- Setting the clock back made the studio show the duration "-59:-51". It now follows the monotonic clock.
+- Setting the clock back made the studio show the duration "-59:-51". It now follows the monotonic clock. Storing that clock's time was wrong, since a reload then added every earlier sleep.
 
 **Cost.** Such a step of the clock interrupts the media for a round trip more than before, and ends the broadcast if no gateway answers just then. A step of over 15 s also ends a call, which rings again, because the call must [count it as time](../crates/web/src/clock.rs). A source who waits on the line must call again if the browser has frozen their tab for 30 s.
 

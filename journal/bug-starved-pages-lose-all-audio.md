@@ -5,7 +5,7 @@
 **Wrong guesses.** No limit expires at those times: the same call lasted over 3,000 s on two cores of a busy host. Nor is a single stall the cause. It survived all 24 pauses of 2.5, 6 and 10 s, of either
 browser's renderers, network process or whole, of the relay, and of everything.
 
-**How it showed again.** A studio, its guest, a player and the servers shared one core with 16 or more busy processes. In three runs the guest said "reconnecting" for 17 s and dialed again,
+**How it showed again.** A studio, its guest, a player and the servers shared one core with 16 or more busy processes. In four runs the guest said "reconnecting" for 17 s and dialed again,
 as in the tester's log. In the run that counted them, bytes still reached the guest. The player always played again within about 10 s of the load's end.
 
 **Causes.**

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { chromium } from "playwright-core";
 
@@ -71,29 +72,46 @@ async function launchWithSound(context, sound) {
 }
 
 /**
- * Returns a desk that has opened the microphone "Changer" of a sound server whose default is "Laptop".
+ * Returns a desk that has opened the microphone "Changer" of a sound server. It is the default, and "Laptop" is another.
  * @param {import("node:test").TestContext} context
  */
 async function openChosenMicrophone(context) {
   const [cluster, sound] = await Promise.all([startCallCluster(context, 1), SoundServer.start(["Speaker"], true)]);
   await sound.connectMicrophone("Laptop");
   await sound.connectMicrophone("Changer");
+  await sound.runCommand("set-default-source Changer");
   const desk = await CallPage.openDesk(await launchWithSound(context, sound), cluster);
   await desk.pressButton("Devices");
   await desk.page.selectOption("#microphone-choice", { label: "Changer" });
   await desk.pressButton("Check microphone");
   await desk.waitForText("#microphone", "Mute");
+  await desk.page.waitForSelector("#microphone-warning");
+  // Only the page's polling lists the devices that often.
+  await desk.page.evaluate(`new Promise((resolve) => {
+    const enumerateDevices = navigator.mediaDevices.enumerateDevices.bind(navigator.mediaDevices);
+    let callCount = 0;
+    navigator.mediaDevices.enumerateDevices = () => (++callCount === 5 && resolve(), enumerateDevices());
+  })`);
   return { desk, sound };
 }
 
-test("expected failure: the default microphone is not captured before the next list of devices", async (context) => {
+test("expected failure: a chosen microphone stays in use when another becomes the default", async (context) => {
   const { desk, sound } = await openChosenMicrophone(context);
-  await desk.page.evaluate(
-    "new Promise((resolve) => (navigator.mediaDevices.enumerateDevices = () => (resolve(), new Promise(() => {}))))",
-  );
-  await sound.disconnectDevice("Changer");
-  assert.notEqual(await sound.runCommand("list short source-outputs"), "", "the bug no longer shows");
+  await sound.runCommand("set-default-source Laptop");
+  await sleep(2000);
+  assert.deepEqual(await sound.listActiveDevices("source"), ["Laptop"], "the bug no longer shows");
   assert.equal(await desk.page.innerText("#microphone-label"), "Mute", "the bug no longer shows");
+});
+
+test("a chosen microphone is in use again after a new one has become the default", async (context) => {
+  const { sound } = await openChosenMicrophone(context);
+  await sound.runCommand("load-module module-switch-on-connect only_from_unavailable=no ignore_virtual=no");
+  await sound.connectMicrophone("Webcam");
+  assert.equal(await sound.runCommand("get-default-source"), "Webcam");
+  await waitUntil(
+    () => sound.listActiveDevices("source"),
+    (names) => String(names) === "Changer",
+  );
 });
 
 test("a chosen microphone closes when PulseAudio moves its stream to the default one, also in a background tab", async (context) => {
@@ -116,7 +134,7 @@ test("a desk whose chosen speaker is disconnected says so, and rings on the defa
   await desk.pressButton("Devices");
   await desk.page.selectOption("#speaker-choice", { label: "Headset" });
   await waitUntil(
-    () => sound.listActiveSpeakers(),
+    () => sound.listActiveDevices("sink"),
     (names) => names.includes("Headset"),
   );
   await sound.disconnectDevice("Headset");
@@ -248,4 +266,6 @@ test("the previous microphone closes while the chosen one waits for permission, 
   await desk.waitForText("#notice", "The chosen microphone is not connected");
   await desk.waitForText("#microphone", "Check microphone");
   assert.equal(await desk.page.evaluate("stream.active"), false);
+  await desk.page.selectOption("#microphone-choice", { index: 1 });
+  assert.doesNotMatch(await desk.page.innerText("#notice"), /not connected/);
 });

@@ -65,12 +65,17 @@ export class SoundServer {
     return this.runCommand(`unload-module ${this.#moduleIds.get(name)}`);
   }
 
-  /** Returns the names of the speakers that have a stream. */
-  async listActiveSpeakers() {
+  /**
+   * Returns the names of the devices that have a stream.
+   * @param {"sink" | "source"} deviceKind
+   */
+  async listActiveDevices(deviceKind) {
     const listRows = async (/** @type {string} */ kind) =>
       (await this.runCommand(`list short ${kind}`)).split("\n").map((line) => line.split("\t"));
-    const activeIndexes = (await listRows("sink-inputs")).map(([, sinkIndex]) => sinkIndex);
-    return (await listRows("sinks")).flatMap(([index, name]) => (activeIndexes.includes(index) ? [name] : []));
+    const activeIndexes = (await listRows(deviceKind === "sink" ? "sink-inputs" : "source-outputs")).map(
+      ([, index]) => index,
+    );
+    return (await listRows(`${deviceKind}s`)).flatMap(([index, name]) => (activeIndexes.includes(index) ? [name] : []));
   }
 
   /**

@@ -236,10 +236,18 @@ test("a studio is off air after its device has slept, and after an hour at its p
   await studio.waitForState("ready", "Off air");
 });
 
-test("setting the clock back does not change a broadcast's duration", async (context) => {
+test("setting the clock back, or a reload after an earlier sleep, does not change a broadcast's duration", async (context) => {
   const cluster = await startStudioCluster(context);
   const studio = (await StudioPage.openStudio(browser, cluster)).closeAfter(context);
+  // The monotonic clock has stood still during a sleep of three hours.
+  await studio.page.evaluate(
+    () => void Object.defineProperty(performance, "timeOrigin", { value: performance.timeOrigin - 10_800_000 }),
+  );
   await studio.goLive();
+  await studio.waitForText("#duration", ":");
+  await studio.reloadPage();
+  await studio.pressButton("Go live again");
+  await studio.waitForState("live", "On air");
   await studio.waitForText("#duration", ":");
   const previousText = await studio.page.evaluate(() => {
     const { now } = Date;

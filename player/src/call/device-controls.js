@@ -12,6 +12,10 @@ import { guardButton } from "./click-guard.js";
 const DEVICE_KINDS = /** @type {const} */ (["microphone", "camera", "screen"]);
 const LEVEL_INTERVAL_MS = 80;
 const MICROPHONE_POLL_INTERVAL_MS = 50;
+/** The system may make a new microphone its default up to this long after listing it. */
+const DEFAULT_CHANGE_DELAY_MS = 1000;
+/** Only Chromium states a platform. */
+const IS_CHROMIUM_ON_LINUX = Object(navigator).userAgentData?.platform === "Linux";
 const LOST_SPEAKER_TEXT = "The chosen speaker is not connected, so the default speaker plays the sound.";
 const AUDIO_FAILURE_TEXT = "A part of this page did not load. Check your internet connection, and try again.";
 
@@ -39,6 +43,8 @@ export class DeviceControls {
   #shownKinds = new Set();
   /** Whether the microphone has closed by itself while its button said "Mute". */
   #isMicrophoneLost = false;
+  /** When the chosen microphone is opened again. */
+  #reopeningTime = Infinity;
   #audioProblem = "";
   /** @type {Promise<void> | undefined} */
   #audioStart;
@@ -47,10 +53,10 @@ export class DeviceControls {
   #preview = getElement("preview", HTMLVideoElement);
   #menus = {
     microphone: new DeviceMenu(getElement("microphone-choice", HTMLSelectElement), "audioinput", () =>
-      this.microphone.track ? this.openMicrophone() : this.#onChange(),
+      this.microphone.track ? this.openMicrophone() : this.microphone.clearProblem(),
     ),
     camera: new DeviceMenu(getElement("camera-choice", HTMLSelectElement), "videoinput", () =>
-      this.video.kind === "camera" ? this.video.openDevice("camera", this.#menus.camera) : this.#onChange(),
+      this.video.kind === "camera" ? this.video.openDevice("camera", this.#menus.camera) : this.video.clearProblem(),
     ),
     speaker: new DeviceMenu(getElement("speaker-choice", HTMLSelectElement), "audiooutput", async () => {
       this.#setAudioProblem("");
@@ -221,17 +227,29 @@ export class DeviceControls {
   }
 
   /**
-   * Closes a chosen microphone once it is no longer listed. PulseAudio moves its stream to the default one, and Chromium
-   * then neither ends the track nor fires `devicechange`.
+   * PulseAudio moves a stream when its device disappears or stops being the default, and Chromium then neither ends the
+   * track nor fires `devicechange`. So this closes a chosen microphone that is missing, and reopens it when another appears.
    */
   async #pollChosenMicrophone() {
     const { track } = this.microphone;
     const chosenId = track?.getConstraints().deviceId && track.getSettings().deviceId;
+    /** @type {string[] | undefined} */
+    let previousIds;
     while (chosenId && this.audio && track === this.microphone.track) {
       const devices = await navigator.mediaDevices.enumerateDevices();
-      if (track === this.microphone.track && devices.every(({ deviceId }) => deviceId !== chosenId)) {
+      const ids = devices.filter(({ kind }) => kind === "audioinput").map(({ deviceId }) => deviceId);
+      if (track !== this.microphone.track) {
+        return;
+      }
+      if (!ids.includes(chosenId)) {
         return this.microphone.handleTrackEnd("microphone");
       }
+      const hasNewDevice = IS_CHROMIUM_ON_LINUX && ids.some((id) => previousIds?.includes(id) === false);
+      if (hasNewDevice || performance.now() >= this.#reopeningTime) {
+        this.#reopeningTime = hasNewDevice ? performance.now() + DEFAULT_CHANGE_DELAY_MS : Infinity;
+        return void this.openMicrophone();
+      }
+      previousIds = ids;
       await this.audio.waitForRendering(MICROPHONE_POLL_INTERVAL_MS);
     }
   }
@@ -326,6 +344,7 @@ export class DeviceControls {
     setText("microphone-label", this.#isMuted ? "Unmute" : hasMicrophone ? "Mute" : openLabel);
     setText("camera-label", kind === "camera" ? "Turn off camera" : "Turn on camera");
     setText("screen-label", kind === "screen" ? "Stop sharing" : "Share screen");
+    setShown("microphone-warning", IS_CHROMIUM_ON_LINUX && this.#menus.microphone.deviceId !== "");
     setShown("level", hasMicrophone && !this.#isMuted);
     const isSilent = this.#isMuted || (!hasMicrophone && this.#isInCall);
     getElement("microphone", HTMLElement).className = isSilent ? "off warning" : "";

@@ -41,6 +41,9 @@ export const DEVICES_MARKUP = /* HTML */ `
       >Speaker
       <select id="speaker-choice"></select
     ></label>
+    <small id="microphone-warning" hidden>
+      On Linux, the system can change this browser’s microphone unnoticed. If you rely on a voice changer, use Firefox.
+    </small>
   </div>
 `;
 

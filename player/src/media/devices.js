@@ -163,6 +163,11 @@ export class DeviceSlot {
     this.#setProblem(requestCount, await describeTrackEnd(kind));
   }
 
+  /** Must follow a new choice while no track is open, since `problem` was about the previous one. */
+  clearProblem() {
+    this.#setProblem(this.#requestCount, "");
+  }
+
   closeDevice(problem = "") {
     this.#requestCount += 1;
     this.#setCapture(undefined, undefined, problem);

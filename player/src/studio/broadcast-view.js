@@ -50,6 +50,8 @@ export class BroadcastView {
    * @type {Promise<boolean> | undefined}
    */
   #liveRequest;
+  /** When the editor went live. Only the wall clock outlasts a reload, and only the monotonic one is never set. */
+  #start = { wall: NaN, monotonic: NaN };
   #endDialog = getElement("end-dialog", HTMLDialogElement);
   #worker;
   #devices;
@@ -136,12 +138,14 @@ export class BroadcastView {
 
   /** Call it once a second during a broadcast. */
   updateDuration() {
-    // Unlike `Date.now()`, this does not step when the clock is set.
-    const now = performance.timeOrigin + performance.now();
     if (this.mode !== "idle") {
-      updateSession({ liveTime: this.isOnAir ? (session.liveTime ?? now) : session.liveTime });
+      updateSession({ liveTime: this.isOnAir ? (session.liveTime ?? Date.now()) : session.liveTime });
     }
-    setText("duration", this.isOnAir ? formatDuration(Math.max(now - (session.liveTime ?? now), 0)) : "");
+    const { liveTime = Date.now() } = session;
+    if (liveTime !== this.#start.wall) {
+      this.#start = { wall: liveTime, monotonic: performance.now() - Math.max(Date.now() - liveTime, 0) };
+    }
+    setText("duration", this.isOnAir ? formatDuration(performance.now() - this.#start.monotonic) : "");
   }
 
   showState(stateName = this.#stateName) {
