@@ -76,6 +76,8 @@ pub struct Broadcast {
     is_fault_reported: bool,
     /// Whether the fault is that nothing arrives at all.
     is_stalled: bool,
+    /// When the viewers' last batches were probed because of a stall.
+    last_probe: Instant,
     /// Whether a source has ever withheld a key update.
     were_keys_withheld: bool,
     /// When a standby relay that the publisher feeds next checks whether it has a parent.
@@ -111,6 +113,7 @@ impl Broadcast {
             last_delivery: now,
             is_fault_reported: false,
             is_stalled: false,
+            last_probe: Instant::ZERO,
             were_keys_withheld: false,
             subscriptions_repeated_at: Instant::ZERO,
             next_parent_check: now,
@@ -495,6 +498,7 @@ impl Broadcast {
         let silence_time = self.report_silent_parent(context);
         self.report_isolation(context);
         let loss_time = self.report_source_fault(context);
+        let probe_time = self.probe_last_batches(context);
         let fanout_time = self.content.as_mut().and_then(|content| {
             for link in content.fanout.advance(now, context.endpoint) {
                 self.audience.attach_slices(context.endpoint, content, link);
@@ -516,6 +520,7 @@ impl Broadcast {
             silence_time,
             self.get_linger_end(),
             loss_time,
+            probe_time,
         ])
     }
 

@@ -18,6 +18,9 @@ use super::Broadcast;
 use super::content::Rejection;
 use super::neighbor::Neighbor;
 use crate::Context;
+
+/// After a shorter stall, the next batch reveals the loss of the last one while its link still repairs that, for 1 s.
+const LAST_BATCH_PROBE_DELAY: Duration = Duration::from_millis(800);
 use crate::admission::PeerRole;
 
 /// The handshakes per second that the viewers of a stalled stream may start at each worker. They take about a fifth of its time.
@@ -179,11 +182,18 @@ impl Broadcast {
             self.audience.send_to_all(context.endpoint, &message);
         }
         self.is_fault_reported = has_fault;
-        let is_stalled = context.now.instant >= self.last_progress + RELAY_STALL_TIMEOUT;
-        if !std::mem::replace(&mut self.is_stalled, is_stalled) && is_stalled {
+        self.is_stalled = context.now.instant >= self.last_progress + RELAY_STALL_TIMEOUT;
+        (!has_fault).then_some(fault_time)
+    }
+
+    /// Probes the viewers' last batches once in a stall, and returns when that is due.
+    pub(super) fn probe_last_batches(&mut self, context: &mut Context<'_>) -> Option<Instant> {
+        let probe_time = self.last_progress + LAST_BATCH_PROBE_DELAY;
+        if self.last_probe < probe_time && probe_time <= context.now.instant {
+            self.last_probe = context.now.instant;
             self.audience.probe_media(context.endpoint);
         }
-        (!has_fault).then_some(fault_time)
+        (self.is_stalled && self.last_probe < probe_time).then_some(probe_time)
     }
 
     pub(super) fn get_supply(&self, now: Instant) -> Supply {
