@@ -25,6 +25,7 @@ A second model followed the documents as a newcomer, and found these:
 | `install` did not list a node whose line was a comment, and joined its line to a last one without a line break | It searched and appended to the raw text | It skips comments, and ends the last line |
 | A relay could be installed on a site's host, and a site on a roster gateway's | Only `site` checked, and only relays | Both check |
 | `site` succeeded for a name that served something else | It took any unknown block for the player | It refuses one that does not mention the player, and warns about one that it cannot judge |
+| `start` succeeded for a service that exited at every start | systemd restarts it, so it is often active | The process ID must stay the same |
 | A node with only an IPv6 address stopped `install` and `start` | Its brackets were taken for a name | The address is used |
 
 **Does the test fail?** With 0.4.0's script, 22 of its lines failed. Some of those fail only because that script lacks a form of the command, so 27 single defects were planted in the current one, such as a dropped `--reinstall`.
