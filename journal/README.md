@@ -67,7 +67,7 @@ of its time, and its figures are not updated. The [docs](../README.md#documentat
 | [zones](zones.md) | Keeping a failover from filling the link between zones |
 | [stalls](stalls.md) | Stalled processes on a saturated link |
 | [failover-waits](failover-waits.md) | The waits of overlapping faults |
-| [failover-patch](failover-patch.md) | Fixes of P5 that made the night worse |
+| [failover-patch](failover-patch.md) | Fixes of P5 that seemed to make the night worse, and which of them stay |
 
 ## Speed and scale
 

@@ -1,6 +1,6 @@
 # A busy relay dropped a resuming viewer's keyframes
 
-**The fixes below are not in the product.** They are in [a patch](failover-patch.md) that made the whole night worse, and their tests are expected to fail or are in that patch.
+**The fixes below are not in the product.** They are in [a patch](failover-patch.md) that fails other tests, and their own are expected to fail or are in that patch.
 
 **Who found it.** The full-size night, in which viewers of a zone's last relay lacked video for over 3 s. A model traced it in the simulator.
 

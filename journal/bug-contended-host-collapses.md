@@ -1,6 +1,6 @@
 # A relay's audience collapsed when its host withheld CPU time
 
-**The fixes below are not in the product.** They are in [a patch](failover-patch.md) that made the whole night worse, and their tests are expected to fail or are in that patch.
+**The fixes below are not in the product.** They are in [a patch](failover-patch.md) that fails other tests, and their own are expected to fail or are in that patch.
 
 **Found by** the runs of `zoned-night-dense` beside busy processes, and by a full-size night in which one such host stalled its zone for 47 s. A model that reviewed the code suspected the controller's memory.
 

@@ -26,5 +26,5 @@ Any subscriber could then also make a relay change its parent.
 A relay can also send only the lowest rendition, lag by up to 10 s, drop a tenth of a call's frames, and cause a signed admission delay in a crowd. A narrow link or a real crowd
 looks the same to a client. The [threat model](../docs/threat-model.md#what-a-hostile-party-can-still-disrupt) lists them.
 
-`crowd_leaves_a_relay_that_withholds_its_readmission_within_3_s` and `audience_leaves_a_relay_that_delivers_only_some_keys_in_time` show two of the other ways.
+`crowd_leaves_a_relay_that_withholds_its_readmission_within_3_s` shows one of the other ways.
 [A patch](failover-patch.md) that is not applied counts a gap for 2.2 s, so that viewers leave a relay that skips one bundle a second.

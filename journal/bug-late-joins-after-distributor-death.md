@@ -1,7 +1,5 @@
 # Joins were late for 15 s after a distributor's death
 
-**The fixes below are not in the product.** They are in [a patch](failover-patch.md) that made the whole night worse, and their tests are expected to fail or are in that patch.
-
 **Found by** the last [full-size night](where-the-time-goes.md#after-the-speed-work), with seed 9411. From the death on, about 200 joins in all zones took 3 to 8 s. Relays counted 4,110 `join_replaced`, against 118 with 0.4.0.
 
 **The trace.** About a quarter of the joins were slow, and they were admitted in bursts. Two of the three surviving distributors took 1.3 s of CPU time for their new viewers within 2 s. The third took 0.17 s, and so was waiting for hellos.

@@ -1,6 +1,6 @@
 # A feed did not learn that its keyframe had expired
 
-**The fixes below are not in the product.** They are in [a patch](failover-patch.md) that made the whole night worse, and their tests are expected to fail or are in that patch.
+**The fixes below are not in the product.** They are in [a patch](failover-patch.md) that fails other tests, and their own are expected to fail or are in that patch.
 
 **Who found it.** A model that reviewed the failovers, in `zone-survivor`. All figures are simulated.
 

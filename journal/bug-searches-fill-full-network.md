@@ -1,6 +1,6 @@
 # Searches kept a full network full
 
-**The fixes below are not in the product.** They are in [a patch](failover-patch.md) that made the whole night worse, and their tests are expected to fail or are in that patch.
+**The fixes below are not in the product.** They are in [a patch](failover-patch.md) that fails other tests, and their own are expected to fail or are in that patch.
 
 **Found by** the testbed's `full_network` example. At 160% of a limit in datagrams, 79% of the frames arrived, and joins took 6 to 9 s.
 

@@ -20,7 +20,7 @@ The fixed 1 s was not kept, because it equals `WITHDRAWAL_TIMEOUT`: standbys tha
 **Cost.** A standby can need one more round trip. Standbys whose writes collide take about 0.6 s longer: with three of them and round trips of 50 to 150 ms,
 29 of 100 simulated takeovers took 1.2 to 1.5 s, and the others 1.8 to 2.1 s. Messages are unchanged.
 A model tester of the fix found a higher cost from round trips of about 400 ms on: at 600 ms, 15 of 18 takeovers by several standbys took 4.3 s instead of 2.5. By reading, the highest standby
-then reaches `WITHDRAWAL_TIMEOUT`, and all write again. Adding a round trip to that timeout, in [a patch](failover-patch.md) that is not applied, lowered the slowest of 100 simulated takeovers from 5.6 to 4.6 s (`one_of_three_distant_standbys_takes_over_within_5_s`), and left the median at 2.5 s.
+then reaches `WITHDRAWAL_TIMEOUT`, and all write again. Adding a round trip to that timeout lowered the slowest of 100 simulated takeovers from 5.6 to 4.6 s (`one_of_three_distant_standbys_takes_over_within_5_s`), and left the median at 2.5 s.
 Nodes renumber colliding reservations differently, so the winner can still need further rounds. `one_of_three_distant_standbys_takes_over_within_3500_ms` is expected to fail.
 
 **Limit.** A publisher that a node does not hear for 500 ms in the middle of its registration can still lose to the standby.

@@ -1,6 +1,6 @@
 # Video returned late after a fault of its path
 
-**The fixes below are not in the product.** They are in [a patch](failover-patch.md) that made the whole night worse, and their tests are expected to fail or are in that patch.
+**The fixes below are not in the product.** They are in [a patch](failover-patch.md) that fails other tests, and their own are expected to fail or are in that patch.
 
 **Who found it.** The random schedules, and the [stricter verdict](bug-verdict-behind-rate-limits.md). A model read the traces, and all figures are simulated.
 

@@ -28,9 +28,37 @@
 P1 to P4 held in all three, and P5 in none. The random schedules did not improve either: 68 of 900 missed P5, against 144 of 2,000. Seven simulated tests failed on the merged result, and a relay
 missed P5 after three brief CPU shortages in 7 of 8 real runs, against 0 of 4.
 
-**The decision.** All four parts are undone, and are kept as `experiments/failover-and-overload.patch`. The stricter verdict, the simulator's new faults and the simulated tests stay, and those that need a fix are expected to fail.
+**The first decision.** All four parts were undone, and are kept as `experiments/failover-and-overload.patch`. The stricter verdict, the simulator's new faults and the simulated tests stay, and those that need a fix are expected to fail.
 
-**Not known.** The parts were not run separately at full size. The counters suggest the load controller: on hosts with steal time, its remembered speed lowers video that the thread could still carry, which keeps more audio.
-Viewers then take the missing layer for a bad relay. The changes to relay selection may add to that, and to the slower restart.
+**A wrong guess.** The counters suggested the load controller. The mistake before that was to merge three sets of changes that had only been judged alone and on small scenarios.
 
-**Next.** Apply one part at a time, starting with the window of hellos and the feeds, and compare a night on the same machines before keeping it. The mistake was to merge three sets of changes that had only been judged alone and on small scenarios.
+## One part at a time
+
+Which part harms the night? These runs have the same seed on 34 other machines, of which four or five had over 20% of steal time in each run. Each column adds to the previous one.
+
+| | ad1d6890 | Hellos and feeds | Relay selection | The load changes, without the remembered speed |
+| --- | --- | --- | --- | --- |
+| Steady video frozen | 1.2% | 4.1% | 0.1% | 8.8% |
+| Periods of over 3 s without a picture | 3,750 | 15,538 | 490 | 22,137 |
+| False failovers | 1,401 | 6,817 | 574 | 30,574 |
+| Everyone lost the video when the ingest relay returned | No | **Yes** | No | **Yes** |
+| Of 1,500 random schedules, those that miss P5; by the stricter verdict | 110; 137 | 113; 133 | 108; 138 | 116; 148 |
+
+The third column contains the second, so single nights cannot rank these parts. One event decides each: [the publisher's return to its restarted ingest relay](bug-publisher-returns-to-stalling-relay.md).
+The first bad night above has it too, and the code without the patch showed the same fault in a later run. The last column also lost the video in the surge, which is not traced.
+
+So the simulated tests decided, which repeat exactly:
+
+| Part | Tests that it fails | Decision |
+| --- | --- | --- |
+| The window of hellos | None | Kept |
+| Relays' repeats, the publisher's grants to standbys and its readiness | None | Kept |
+| A small audience's readmission; a shortage that outlasts a key | None | Kept |
+| Two remote relays at a time | The size bound of an expected failure, which is now 8 s instead of 7. On 48 seeds of `dead-zone`, 309 resumptions are late instead of 730, but the slowest takes 7.4 s instead of 6.6 | Kept |
+| The publisher's detection of a narrowed relay | It takes a dip of the own uplink for one. Without the early retries, 27 of 300 such dips miss P5 instead of 3 | Dropped |
+| A search that restarts when a stalled relay falls silent | One viewer of 220 is late after a twofold overload of the network | Dropped |
+| Viewers' repeats, early retries, and the rules for gaps and deficient relays | Together six, such as 87% delivered instead of 90% after a failure in a full network | Dropped |
+| Feeds | The audio's p99 in `audio-fallback` exceeds 1 s on 5 of 20 seeds, and a publisher behind a policer loses audio | Dropped |
+| The load controller | Not run again | Dropped |
+
+**Next.** The dropped rules for viewers are what `degraded-relay` needs, and they need the changes of [the searches](bug-searches-fill-full-network.md) beside them. Judge a night by its timeline, and repeat it.

@@ -67,6 +67,9 @@ pub const VIEWER_KEY_TIMEOUT: Duration = RELAY_WITHHOLDING_TIMEOUT.saturating_ad
 pub const VIEWER_WITHHOLDING_TIMEOUT: Duration =
     RELAY_WITHHOLDING_TIMEOUT.saturating_add(MAX_SEND_INTERVAL.saturating_mul(2));
 
+/// A subscriber that gets nothing repeats its requests at this interval, because a faulty peer may have lost one.
+pub const REPEAT_INTERVAL: Duration = Duration::from_secs(1);
+
 /// A hop of a call drops its backlog of audio once a bundle is this late. A receiver accepts frames for 2 s, and both hops
 /// add their queues and repairs.
 pub const MAX_CALL_BACKLOG: Duration = Duration::from_millis(450);

@@ -23,7 +23,7 @@ pub const INITIAL_JOIN_CREDIT: u64 = 64;
 /// The most hellos of one link that are in flight or held by its receiver.
 /// It sustains 40,000 admissions a second over a round trip of 100 ms.
 pub const MAX_JOIN_WINDOW: u64 = 4096;
-/// The window's period exceeds the link's base round trip by another round trip, and at least by this.
+/// The window's period exceeds the link's round trip by another round trip, and at least by this.
 const MIN_QUEUE_ALLOWANCE: Duration = Duration::from_millis(60);
 /// Exceeds the length of a hello with any ticket.
 pub const MAX_HELLO_LENGTH: usize = 1024;
@@ -169,18 +169,26 @@ pub struct JoinReceiver {
     limit: u64,
     /// When the newest hellos were passed on, oldest first.
     departure_times: VecDeque<Instant>,
+    /// Whether the link is between servers. Hellos cannot fill it, so a longer round trip is no reason to send fewer.
+    pub is_backbone: bool,
 }
 
 impl Default for JoinReceiver {
     fn default() -> Self {
-        Self::with_limit(INITIAL_JOIN_CREDIT)
+        Self { is_backbone: true, ..Self::with_limit(INITIAL_JOIN_CREDIT) }
     }
 }
 
 impl JoinReceiver {
     /// Returns a receiver that accepts `limit` hellos before it grants any credit.
     pub fn with_limit(limit: u64) -> Self {
-        Self { prefixes: VecDeque::new(), received_count: 0, limit, departure_times: VecDeque::new() }
+        Self {
+            prefixes: VecDeque::new(),
+            received_count: 0,
+            limit,
+            departure_times: VecDeque::new(),
+            is_backbone: false,
+        }
     }
 
     /// Returns the hello in `message` with `link` added to its route, unless it is malformed or exceeds the credit.
@@ -230,7 +238,9 @@ impl JoinReceiver {
         queue_scale: f64,
     ) {
         let Some(status) = endpoint.get_status(link) else { return };
-        let period = status.base_rtt + status.base_rtt.max(MIN_QUEUE_ALLOWANCE);
+        // A period below the actual round trip, as to a relay that is short of CPU time, keeps the window from growing.
+        let rtt = if self.is_backbone { status.rtt } else { status.base_rtt };
+        let period = rtt + rtt.max(MIN_QUEUE_ALLOWANCE);
         while self.departure_times.pop_front_if(|time| *time + period < now).is_some() {}
         let min_window = (INITIAL_JOIN_CREDIT as f64 * queue_scale) as u64;
         let window = min_window.max(self.departure_times.len() as u64);

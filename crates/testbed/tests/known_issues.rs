@@ -102,7 +102,7 @@ fn remote_viewers_regain_their_video_after_a_second_of_heavy_loss() {
 #[test]
 #[should_panic(expected = "audio resumes late")]
 fn audio_resumes_through_the_narrow_link_of_a_dead_zone() {
-    assert_bound_holds("audio resumes late", 1..=SEED_COUNT, 3000.0, 7000.0, |seed| {
+    assert_bound_holds("audio resumes late", 1..=SEED_COUNT, 3000.0, 8000.0, |seed| {
         simulate_seed(include_str!("known-issues/dead-zone.toml"), seed).viewers.total.resume_ms.max.unwrap() as f64
     });
 }

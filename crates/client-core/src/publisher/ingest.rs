@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use blindrelay_e2ee::StreamOrigin;
 use blindrelay_proto::distribution::{Applicant, Clearance};
-use blindrelay_proto::timeouts::{RELAY_WITHHOLDING_TIMEOUT, SOURCE_TIMEOUT};
+use blindrelay_proto::timeouts::{MAX_RESUME_DURATION, RELAY_WITHHOLDING_TIMEOUT, SOURCE_TIMEOUT};
 use blindrelay_proto::{Instant, Now, StreamKind};
 use blindrelay_session::message::Message;
 use blindrelay_session::{FailoverReason, Fanout, MessageEndpoint};
@@ -12,7 +12,7 @@ use blindrelay_transport::LinkId;
 
 use super::broadcast::{Broadcast, Obligation};
 use super::join_credit::JoinCredit;
-use super::queue_comparison::{LONG_QUEUE_DELAY, QueueComparison};
+use super::queue_comparison::QueueComparison;
 use super::subscription_requests::is_late;
 use crate::relay_connection::{ConnectionEvent, RelayConnection};
 use crate::relay_subset::RANKED_LINK_COUNT;
@@ -28,6 +28,8 @@ const MIN_CHOICE_INTERVAL: Duration = Duration::from_secs(30);
 #[derive(Default)]
 pub struct Ingest {
     link: Option<LinkId>,
+    /// If the ingest relay has replaced one that failed: when it is left for a better-ranked one, unless its media is in time.
+    retention_end: Option<Instant>,
     /// What the ingest relay owes, since when, and the longest round trip since then.
     obligation: Option<(Obligation, Instant, Duration)>,
     /// When unacknowledged key updates were last repeated.
@@ -40,8 +42,6 @@ pub struct Ingest {
     has_extra_links: bool,
     /// When the ingest relay may next be replaced because the uplink cannot carry two copies.
     next_choice: Instant,
-    /// Whether the ingest relay needed its own copy when it was chosen, because its predecessor did not supply it.
-    was_fed_as_standby: bool,
     /// The links whose relays state that they reach no other relay.
     isolated_links: Vec<LinkId>,
     /// Until when those get no copy, because the uplink had no room for one.
@@ -72,7 +72,7 @@ impl Ingest {
         mut broadcast: Option<&mut Broadcast<impl StreamOrigin>>,
     ) {
         let healthy_links = connection.get_healthy_links(now.instant);
-        let Some(link) = self.select_link(connection, &healthy_links) else {
+        let Some(link) = self.select_link(now.instant, connection, &healthy_links) else {
             // The last choice may subscribe after it has begun to drain, and it still serves its viewers.
             if let Some((broadcast, link)) = broadcast.zip(self.link) {
                 self.grant_requests(now, connection, broadcast, link);
@@ -81,6 +81,8 @@ impl Ingest {
         };
         connection.separate_zones(&healthy_links);
         if self.link != Some(link) {
+            let has_failed = self.link.is_some_and(|previous_link| !healthy_links.contains(&previous_link));
+            self.retention_end = has_failed.then_some(now.instant + MAX_RESUME_DURATION);
             if let Some(previous_link) = self.link {
                 connection.endpoint.send(previous_link, &Message::SetPrimary(false));
                 if let Some(broadcast) = &mut broadcast {
@@ -94,7 +96,6 @@ impl Ingest {
             connection.endpoint.send(link, &Message::SetPrimary(true));
             connection.selector.pin(Some(link));
             self.link = Some(link);
-            self.was_fed_as_standby = broadcast.as_ref().is_some_and(|it| it.outgoing.fanout.is_subscribed(link));
             self.obligation = None;
             connection.probe_supply(now.instant, false);
         }
@@ -121,6 +122,9 @@ impl Ingest {
             let is_fed_standby = |other: &LinkId| *other != link && fanout.is_subscribed(*other);
             let extra_copy_count = connection.selector.active_links().filter(is_fed_standby).count();
             let is_media_late = is_late(now.instant, link, fanout, &connection.endpoint);
+            if !is_media_late {
+                self.retention_end = self.retention_end.map(|_| now.instant + MAX_RESUME_DURATION);
+            }
             let lacks_room = !is_complete || fanout.lacks_room_for_copy(link, &connection.endpoint) || is_media_late;
             if connection.probe_supply(now.instant, !lacks_room && !self.has_extra_links) {
                 self.stall_expiry = now.instant + REPORT_LIFETIME;
@@ -179,20 +183,17 @@ impl Ingest {
         })
     }
 
-    /// Returns the first of `healthy_links`, or the current link if the first is likely to serve worse.
+    /// Returns the first of `healthy_links`, or the current link if that has replaced a failed one and keeps up.
     ///
-    /// A relay with a full outbound link is silent at times. A return to it would end the subscription of the relay that
-    /// supplies the others, and its queue would delay the grant of a new one.
-    fn select_link(&self, connection: &RelayConnection, healthy_links: &[LinkId]) -> Option<LinkId> {
-        let best_link = *healthy_links.first()?;
-        let get_queue_delay = |link| connection.endpoint.get_status(link).map_or(Duration::ZERO, |it| it.queue_delay);
+    /// A relay that has stalled tends to stall again, and a restarted one is busy with its returning viewers. Its idle link
+    /// shows neither, and each change costs the uplink a backlog.
+    fn select_link(&self, now: Instant, connection: &RelayConnection, healthy_links: &[LinkId]) -> Option<LinkId> {
         let is_retained = |link: &LinkId| {
-            *link != best_link
+            self.retention_end.is_some_and(|end| now < end)
                 && healthy_links.contains(link)
                 && connection.selector.is_selected(*link)
-                && (self.was_fed_as_standby || get_queue_delay(best_link) > get_queue_delay(*link) + LONG_QUEUE_DELAY)
         };
-        self.link.filter(is_retained).or(Some(best_link))
+        self.link.filter(is_retained).or(healthy_links.first().copied())
     }
 
     /// Processes `event` if it means the same for every kind of stream, and otherwise returns it.
@@ -224,7 +225,15 @@ impl Ingest {
                 Message::Join(join) => self.joins.handle_join(now, endpoint, link, join, broadcast),
                 Message::JoinBlocked { sent_count } => self.joins.handle_blocked_report(endpoint, link, sent_count),
                 // A standby reports that another relay has sent it invalid data, or that it has no parent.
-                Message::SourceLost => self.report_expiry = now.instant + REPORT_LIFETIME,
+                Message::SourceLost => {
+                    self.report_expiry = now.instant + REPORT_LIFETIME;
+                    broadcast.into_iter().for_each(|broadcast| broadcast.record_source_fault(link));
+                }
+                // Only a relay that has accepted the hello subscribes.
+                Message::Subscribe { .. } => {
+                    connection.report_progress(now.instant, link);
+                    return Some(ConnectionEvent::Message(link, message));
+                }
                 Message::ParentSilent { incarnation, start, next_generation } => {
                     if let Some(ingest_link) = self.link.filter(|_| now.instant >= self.next_silence_report) {
                         connection.selector.confirm_silence(now.instant, ingest_link);
@@ -262,12 +271,12 @@ impl Ingest {
         }
         broadcast.send_output(now.instant, connection);
         let distributor = broadcast.sender.distributor();
+        let is_external = distributor.header().kind != StreamKind::Media;
         // Only a viewer with several distributors abandons its hello.
-        let wait =
-            if distributor.header().kind == StreamKind::Media { Duration::ZERO } else { distributor.get_own_wait(now) };
+        let wait = if is_external { distributor.get_own_wait(now) } else { Duration::ZERO };
         let queue = (distributor.get_stats(), wait);
         let queue_scale = broadcast.admission_pacer.get_queue_scale();
-        self.joins.grant_credit(now.instant, &mut connection.endpoint, queue_scale, queue);
+        self.joins.grant_credit(now.instant, &mut connection.endpoint, queue_scale, is_external, queue);
     }
 
     /// Opens extra links while a standby takes the stream after such a report, and after a stall at an unused relay.

@@ -78,12 +78,14 @@ impl JoinCredit {
     }
 
     /// Renews the credit of the links that keep up with their replies, for a distributor with `stats` whose
-    /// oldest hello has waited for `wait`. `uplink_scale` is [`get_queue_scale`] of the uplink.
+    /// oldest hello has waited for `wait`. `uplink_scale` is [`get_queue_scale`] of the uplink. An external distributor
+    /// `is_server`, whereas a publisher's link may be narrow.
     pub fn grant_credit(
         &mut self,
         now: Instant,
         endpoint: &mut Endpoint,
         uplink_scale: f64,
+        is_server: bool,
         (stats, wait): (SenderStats, Duration),
     ) {
         let is_narrow = uplink_scale < 1.0;
@@ -96,7 +98,9 @@ impl JoinCredit {
                 && (!is_narrow || has_room_for_admissions(endpoint, link))
                 && let Some(status) = endpoint.get_status(link)
             {
-                let spare_rate = if status.queue_delay > MAX_IDLE_QUEUE_DELAY { 0.0 } else { status.rate };
+                receiver.is_backbone = is_server;
+                let is_full = !is_server && status.queue_delay > MAX_IDLE_QUEUE_DELAY;
+                let spare_rate = if is_full { 0.0 } else { status.rate };
                 let queue_scale = uplink_scale.min(get_queue_scale(spare_rate));
                 receiver.grant_credit(now, endpoint, link, excess_count, queue_scale);
             }

@@ -1,6 +1,7 @@
 //! The life of an incarnation: its registration with the roster, the roster's reports, and its replacement.
 
 use blindrelay_e2ee::BroadcastSender;
+use blindrelay_proto::timeouts::TRIAL_DURATION;
 use blindrelay_proto::{Delegated, Identity, Instant, Now, StreamHeader};
 use blindrelay_roster::{Refusal as RosterRefusal, RosterWatcher, Takeover, WatcherEvent};
 
@@ -110,15 +111,17 @@ impl PublisherNode {
         }
         // A relay takes a new incarnation only after a round trip.
         let link_status = self.ingest.link().and_then(|link| self.connection.endpoint.get_status(link));
-        let timeout = link_status.map_or(STATE_TIMEOUT, |status| (status.rtt * 3 / 2).max(STATE_TIMEOUT));
-        let has_relay = now.instant < last_served_at + timeout;
+        let rtt = link_status.map(|status| status.rtt).unwrap_or_default();
+        let has_relay = now.instant < last_served_at + (rtt * 3 / 2).max(STATE_TIMEOUT);
         let sender = self.broadcast.as_ref().map(|broadcast| &broadcast.sender);
         match sender.filter(|sender| has_relay && sender.is_view_fresh(now)) {
             Some(sender) => self.key_shortage.record_sample(now.instant, sender.is_paused(now)),
             // The cause may affect a standby too, and the publisher needs time to recover once that ends.
             None => self.key_shortage = KeyShortage::default(),
         }
-        self.watcher.set_can_send(has_relay && !self.key_shortage.is_lasting());
+        // A standby waits another second before it takes over.
+        let has_recent_relay = now.instant < last_served_at + (rtt * 3 / 2).max(TRIAL_DURATION);
+        self.watcher.set_can_send(has_recent_relay && !self.key_shortage.is_lasting());
         let is_useless = self.is_registering && !has_relay;
         if is_useless && self.takeover != Takeover::Immediate && !self.has_ended() {
             // The roster stops hearing the incarnation, so a standby that has a relay takes over.

@@ -383,7 +383,7 @@ impl ViewerNode {
         let has_new_key =
             self.receiver.key_cursor() != previous_cursor || self.receiver.get_newest_key() != previous_key;
         if !self.receiver.lacks_answer() && (lacked_answer || has_new_key) {
-            self.relay_monitor.record_key(link, &mut self.connection);
+            self.relay_monitor.record_key(now.instant, link, &mut self.connection);
             if previous_key.is_none() {
                 self.connection.selector.distributor = None;
                 self.connection.selector.restart_stall_timeout(now.instant, link);

@@ -82,7 +82,6 @@ pub struct Broadcast {
     were_keys_withheld: bool,
     /// When a standby relay that the publisher feeds next checks whether it has a parent.
     next_parent_check: Instant,
-    subscriptions_repeated_at: Instant,
     /// When the followers of a key stream may next get a statement of the publisher's outage.
     next_outage_notice: Instant,
     unused_since: Option<Instant>,
@@ -115,7 +114,6 @@ impl Broadcast {
             is_stalled: false,
             last_probe: Instant::ZERO,
             were_keys_withheld: false,
-            subscriptions_repeated_at: Instant::ZERO,
             next_parent_check: now,
             next_outage_notice: now,
             unused_since: None,
@@ -349,10 +347,12 @@ impl Broadcast {
             }
             (Publisher, Message::SetPrimary(is_primary)) => {
                 // The publisher has ended any subscription of a former ingest relay, and needs a new one's position.
-                self.neighbors.entry(link).and_modify(|neighbor| {
-                    neighbor.is_standby = !is_primary;
-                    neighbor.is_source = false;
-                });
+                let Some(neighbor) = self.neighbors.get_mut(&link) else { return };
+                neighbor.is_standby = !is_primary;
+                // A `Subscribe` that has crossed this message would count as the standby's request for a second copy.
+                if std::mem::take(&mut neighbor.is_source) && !is_primary {
+                    context.endpoint.send(link, &Message::Unsubscribe);
+                }
             }
             (Publisher, Message::ReceiptRequest(start)) => {
                 let offer = self.neighbors.get(&link).and_then(|neighbor| neighbor.offer);
@@ -494,7 +494,7 @@ impl Broadcast {
             self.audience.len() > 0 || self.neighbors.values().any(|neighbor| neighbor.role != PeerRole::Parent);
         self.unused_since = if is_needed { None } else { self.unused_since.or(Some(now)) };
         self.update_subscriptions(context);
-        let repeat_time = self.repeat_subscriptions(context);
+        let repeat_time = self.repeat_requests(context);
         let silence_time = self.report_silent_parent(context);
         self.report_isolation(context);
         let loss_time = self.report_source_fault(context);

@@ -29,6 +29,8 @@ pub struct Neighbor {
     pub has_sent_announcement: bool,
     /// Whether this relay has forwarded a request to the neighbor. No other neighbor may send replies.
     pub has_received_request: bool,
+    /// When this relay repeats its subscription or announcement, while that has no effect.
+    pub next_repeat: Option<Instant>,
     pub has_sent_bundle: bool,
     /// Whether this relay has sent `NewestBundle` to the neighbor.
     pub has_rollback_proof: bool,
@@ -68,6 +70,7 @@ impl Neighbor {
             is_source: false,
             has_sent_announcement: false,
             has_received_request: false,
+            next_repeat: None,
             has_sent_bundle: false,
             has_rollback_proof: false,
             has_reported_isolation: false,

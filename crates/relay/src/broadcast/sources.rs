@@ -5,8 +5,9 @@
 
 use std::time::Duration;
 
+use blindrelay_proto::time::find_earliest;
 use blindrelay_proto::timeouts::{
-    BUNDLE_INTERVAL, HEARTBEAT_INTERVAL, MAX_RESUME_DURATION, RELAY_STALL_TIMEOUT, SOURCE_TIMEOUT, TRIAL_DURATION,
+    BUNDLE_INTERVAL, HEARTBEAT_INTERVAL, RELAY_STALL_TIMEOUT, REPEAT_INTERVAL, SOURCE_TIMEOUT, TRIAL_DURATION,
 };
 use blindrelay_proto::{Bundle, Instant};
 use blindrelay_session::message::{Greeting, Message, Supply};
@@ -251,19 +252,37 @@ impl Broadcast {
         self.neighbors.values().filter_map(Neighbor::get_delivery_end).max()
     }
 
-    /// Subscribes again to the relays among the sources while the stream is stalled, and returns when that is due next. A
-    /// neighbor ignores that, unless a lost or replayed message has ended the subscription.
-    pub(super) fn repeat_subscriptions(&mut self, context: &mut Context<'_>) -> Option<Instant> {
+    /// Repeats the requests that have had no effect, because a faulty neighbor may have lost them or their answers. Returns
+    /// when that is due next. While the stream is stalled, those are the subscriptions. Otherwise they are the
+    /// announcements to relays that neither take the stream nor deliver it.
+    pub(super) fn repeat_requests(&mut self, context: &mut Context<'_>) -> Option<Instant> {
+        let now = context.now.instant;
         let content = self.content.as_ref().filter(|content| content.final_arrival.is_none())?;
-        let mut sources =
-            self.neighbors.iter().filter(|(_, it)| it.is_source && it.role != PeerRole::Publisher).peekable();
-        sources.peek()?;
-        let get_due_time = |repeated_at: Instant| repeated_at.max(self.last_progress) + MAX_RESUME_DURATION;
-        if context.now.instant >= get_due_time(self.subscriptions_repeated_at) {
-            self.subscriptions_repeated_at = context.now.instant;
-            sources.for_each(|(link, _)| context.endpoint.send(*link, &content.create_subscription()));
+        let is_stalled = now >= self.last_progress + SOURCE_TIMEOUT;
+        let is_unanswered = |link: LinkId, neighbor: &Neighbor| match is_stalled {
+            true => neighbor.is_source,
+            false => {
+                neighbor.role != PeerRole::Publisher
+                    && neighbor.has_sent_announcement
+                    && !neighbor.is_delivering(now)
+                    && !content.fanout.is_subscribed(link)
+            }
+        };
+        let mut next_time = None;
+        for (link, neighbor) in &mut self.neighbors {
+            if !is_unanswered(*link, neighbor) {
+                neighbor.next_repeat = None;
+                continue;
+            }
+            // A publisher of release 0.4.0 restarts a standby's delay of up to 1.3 s at each request.
+            let interval = if neighbor.is_standby_publisher() { REPEAT_INTERVAL * 3 / 2 } else { REPEAT_INTERVAL };
+            if neighbor.next_repeat.take_if(|time| *time <= now).is_some() {
+                let message = if is_stalled { content.create_subscription() } else { content.create_announcement() };
+                context.endpoint.send(*link, &message);
+            }
+            next_time = find_earliest([next_time, Some(*neighbor.next_repeat.get_or_insert(now + interval))]);
         }
-        Some(get_due_time(self.subscriptions_repeated_at))
+        next_time
     }
 
     /// Returns whether the relay should take the stream from the `neighbor` at `link`, which offers it.

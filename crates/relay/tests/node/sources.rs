@@ -45,9 +45,30 @@ fn relay_repeats_its_subscription_while_the_stream_is_stalled() {
     let child = network.connect_hostile_relay(CHANNEL);
     let announcement = network.find_messages(child).last().cloned().unwrap();
     network.send_message(child, &announcement);
+    network.run_for(500);
     for expected_count in 1..=3 {
         let messages = network.find_messages(child);
         assert_eq!(messages.filter(|it| matches!(it, Message::Subscribe { .. })).count(), expected_count);
-        network.run_for(3000);
+        network.run_for(1000);
     }
+}
+
+#[test]
+fn relay_repeats_its_announcement_to_a_child_that_does_not_subscribe() {
+    let mut network = Network::new();
+    let (publisher, identity, _) = network.connect_publisher();
+    let child = network.connect_hostile_relay(CHANNEL);
+    for sequence in 1..=15 {
+        network.send_heartbeat(publisher, &identity, sequence);
+        network.run_for(100);
+    }
+    assert!(network.find_messages(child).filter(|it| matches!(it, Message::Announce(_))).count() > 1);
+}
+
+#[test]
+fn relay_withdraws_its_subscription_when_it_becomes_the_standby() {
+    let mut network = Network::new();
+    let (publisher, _, _) = network.connect_publisher();
+    network.send_message(publisher, &Message::SetPrimary(false));
+    assert!(network.find_messages(publisher).any(|it| *it == Message::Unsubscribe));
 }

@@ -26,7 +26,8 @@ const VACANCY_VALIDITY: Duration = Duration::from_millis(300);
 const MAX_REPLACING_ROUND_TRIP: Duration = Duration::from_millis(1700);
 /// A node counts as reachable for this long after its reply.
 const REPLY_VALIDITY: Duration = Duration::from_secs(1);
-/// An attempt is withdrawn once the conditions of the takeover have not held for this long.
+/// An attempt is withdrawn once the conditions of the takeover have not held for this long plus a round trip, in which
+/// the lower standbys of a collision learn that they have lost.
 const WITHDRAWAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// An incarnation number may exceed the Unix time by this much. The limit rises every second, so a stolen credential
 /// cannot register a number that no later publisher can exceed.
@@ -130,6 +131,8 @@ pub struct Registration {
     reported_incarnations: Vec<Option<Incarnation>>,
     /// By slot, when the node's latest reply arrived.
     reply_times: Vec<Option<Instant>>,
+    /// That of the latest reply, up to `MAX_REPLACING_ROUND_TRIP`.
+    round_trip: Duration,
     /// `None` while the owner does not allow the registration.
     takeover: Option<Takeover>,
     attempt: Option<Attempt>,
@@ -168,6 +171,7 @@ impl Registration {
             is_test_data: false,
             without_media: SlotSet::default(),
             reply_times: vec![None; node_count],
+            round_trip: Duration::ZERO,
             takeover: None,
             attempt: None,
             withdrawn: None,
@@ -274,6 +278,7 @@ impl Registration {
             self.current_reads.set(slot, true);
         }
         self.reply_times[slot] = Some(now.instant);
+        self.round_trip = (now.instant - send_time).min(MAX_REPLACING_ROUND_TRIP);
         if reply.incarnation > self.highest.max(self.get_incarnation()) {
             // The earlier reports of a vacancy are about another publisher.
             self.vacancy_times.fill(None);
@@ -398,8 +403,9 @@ impl Registration {
         let is_eligible =
             self.is_ready(now.instant) && !self.is_yielding() && (is_immediate || self.is_vacant(now.instant, None));
         if !is_eligible {
-            if let Some(attempt) =
-                self.attempt.take_if(|attempt| now.instant >= attempt.eligible_time + WITHDRAWAL_TIMEOUT)
+            if let Some(attempt) = self
+                .attempt
+                .take_if(|attempt| now.instant >= attempt.eligible_time + WITHDRAWAL_TIMEOUT + self.round_trip)
             {
                 self.withdrawn = attempt.is_stored(self.node_count).then_some(attempt.incarnation);
             }

@@ -322,6 +322,12 @@ fn one_of_three_concurrent_standbys_takes_over_within_2500_ms() {
     assert_concurrent_takeover(50.0, 2_500);
 }
 
+/// The highest standby keeps its attempt while the others learn that they have lost.
+#[test]
+fn one_of_three_distant_standbys_takes_over_within_5_s() {
+    assert_concurrent_takeover(500.0, 5_000);
+}
+
 #[test]
 #[should_panic(expected = "the takeover is late")]
 fn one_of_three_distant_standbys_takes_over_within_3500_ms() {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use blindrelay_proto::Instant;
-use blindrelay_proto::timeouts::{MAX_ROUND_TRIP, MAX_SEND_INTERVAL};
+use blindrelay_proto::timeouts::{MAX_ROUND_TRIP, MAX_SEND_INTERVAL, SOURCE_TIMEOUT};
 use blindrelay_transport::{Endpoint, Event, LinkId};
 
 use super::candidates::{Candidate, Response};
@@ -183,7 +183,19 @@ impl RelaySelector {
             let is_congested =
                 answered_at.unwrap_or(now) >= attempt.started_at + MAX_RTT.max(self.get_base_rtt() + MAX_SEND_INTERVAL);
             is_expired |= is_congested;
-            if is_congested || attempt.greeting.supply == Supply::Stalled {
+            if answered_at.is_some() && !is_congested {
+                self.search.last_remote_success = self.search.last_remote_success.max(attempt.started_at);
+            }
+            // The path has no queue if a handshake that started no earlier has had its answer, or if the whole stream
+            // passes it and only keys or replies are missing.
+            let is_streaming = |ActiveLink { monitor, .. }: &ActiveLink| {
+                monitor.declared_failure.is_some()
+                    && !monitor.has_defect()
+                    && now < monitor.last_progress + SOURCE_TIMEOUT
+            };
+            let is_refuted = self.search.last_remote_success >= attempt.started_at
+                || (answered_at.is_none() && self.selected_links().any(is_streaming));
+            if if is_congested { !is_refuted } else { attempt.greeting.supply == Supply::Stalled } {
                 self.record_remote_result(now, is_congested);
             }
         }

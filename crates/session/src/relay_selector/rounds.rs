@@ -37,6 +37,8 @@ pub(super) struct Search {
     pub next_round: Instant,
     /// When a relay last answered a handshake.
     pub last_answer: Instant,
+    /// The start of the latest handshake that a remote relay answered in time.
+    pub last_remote_success: Instant,
     /// Whether a stalled relay has asked for fewer handshakes than the rounds start.
     is_throttled: bool,
     budget: RateLimit,
@@ -101,11 +103,18 @@ impl RelaySelector {
         // A local relay that is busy with the handshakes of a crowd gets more time.
         let is_awaited = |attempt: &Attempt| {
             let is_busy = endpoint.is_responder_busy(attempt.link) && now < attempt.started_at + TRIAL_DURATION * 2;
+            // One that has already failed in this search has had its time.
+            let is_new = self.links.iter().all(|link| link.key() != attempt.candidate.contact.key)
+                && self.candidates.get_history(&attempt.candidate.contact).last_failure <= self.search.start;
             attempt.rank == 0
-                && (is_busy || (!self.is_overdue(now, attempt) && self.search.attempt_count < BURST_COUNT))
+                && (is_busy || (is_new && !self.is_overdue(now, attempt) && self.search.attempt_count < BURST_COUNT))
         };
-        let is_path_free = self.remote_backoff.is_due(now) && self.open_attempts().all(|attempt| attempt.rank == 0);
-        self.open_attempts().filter(|attempt| attempt.rank > 0).count() < self.get_remote_attempt_limit(now)
+        let remote_count = self.open_attempts().filter(|attempt| attempt.rank > 0).count();
+        // Until the path has seemed congested, the likelier cause of a missing answer is that relay.
+        let is_urgent = matches!(self.search.goal, Some(Goal::Replacement | Goal::Comparison));
+        let race_count = 1 + usize::from(is_urgent && !self.remote_backoff.has_paused());
+        let is_path_free = self.remote_backoff.is_due(now) && remote_count < race_count;
+        remote_count < self.get_remote_attempt_limit(now)
             && (self.redirect.is_some() || !self.selected_links().any(|link| link.rank == 0 && link.is_sound()))
             && !self.open_attempts().any(is_awaited)
             && (is_path_free || !self.has_local_link())

@@ -27,6 +27,8 @@ struct Case {
     fault_duration_ms: u64,
     /// The times after the fault at which the ingest relay drains and restarts, unless it is the impaired one.
     restart_times_ms: &'static [u64],
+    /// Whether the first ingest relay drains and restarts 5 s before the fault, which then impairs its replacement.
+    impairs_replacement: bool,
 }
 
 const OUTBOUND_CASE: Case = Case {
@@ -37,6 +39,7 @@ const OUTBOUND_CASE: Case = Case {
     video_kbps: &[1200],
     fault_duration_ms: 60_000,
     restart_times_ms: &[],
+    impairs_replacement: false,
 };
 const INBOUND_CASE: Case = Case { direction: Direction::Inbound, fault_duration_ms: 30_000, ..OUTBOUND_CASE };
 const RENDITION_CASE: Case = Case { bandwidth_kbps: 500.0, video_kbps: &[100, 300, 900], ..INBOUND_CASE };
@@ -84,6 +87,9 @@ impl Case {
                 index += 1;
             }
             let relay = publisher.get_relay();
+            if self.impairs_replacement && time_ms == fault_ms - 5000 {
+                network.drain_relay(relay.unwrap());
+            }
             if time_ms == fault_ms {
                 impaired_relay = relay;
                 // The queue of a token bucket with a latency of 50 ms and a burst of 5,000 bytes.
@@ -146,6 +152,13 @@ fn narrow_inbound_link_does_not_throttle_a_blocking_input() {
     assert_bound_holds("the input is throttled", 0..=11, 0.0, 600.0, |seed| {
         800.0 - case.run_seed(seed).received_kbps as f64
     });
+}
+
+#[test]
+fn blocking_input_returns_from_a_narrow_replacement_to_its_restarted_relay() {
+    let case = Case { bandwidth_kbps: 400.0, mode: InputMode::Blocking, video_kbps: &[800], ..INBOUND_CASE };
+    Case { impairs_replacement: true, ..case }
+        .assert_outcomes(12, "the input is throttled", |outcome| outcome.received_kbps >= 800);
 }
 
 #[test]

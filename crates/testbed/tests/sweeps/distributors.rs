@@ -210,9 +210,8 @@ fn viewers_keep_their_relay_while_they_wait_for_the_embedded_distributor() {
     assert_overload_meets_bounds(&scenario, 4);
 }
 
-/// A relay that is short of CPU time lengthens the round trip in the same way. The window of hellos then stays at 4.
+/// A relay that is short of CPU time lengthens the round trip in the same way. The window of hellos must grow with it.
 #[test]
-#[should_panic(expected = "the longest resumption took")]
 fn crowd_moves_to_a_distributor_whose_round_trip_has_just_grown() {
     let text = "name = 'late'\nseed = 1\nduration_s = 20
         cluster = { relay_count = 3, roster_count = 3, distributor_count = 2 }\nmedia.m = { audio_kbps = 10 }
