@@ -503,6 +503,16 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-searches-fill-full-network](bug-searches-fill-full-network.md) | Searches kept a full network full |
 | [bug-video-returns-late](bug-video-returns-late.md) | Video returned late after a fault of its path |
 | [bug-paused-requests-deadlock-test](bug-paused-requests-deadlock-test.md) | A test of paused requests hung |
+| [bug-captions-at-takeover-and-end](bug-captions-at-takeover-and-end.md) | A takeover repeated captions, and the end dropped one |
+| [bug-default-microphone-replaces-chosen](bug-default-microphone-replaces-chosen.md) | The default microphone was sent while the menu named another |
+| [bug-firefox-delays-websockets](bug-firefox-delays-websockets.md) | Firefox returned late from an outage of its gateways |
+| [bug-last-batch-before-stall](bug-last-batch-before-stall.md) | Lossy viewers lost the last batch before a stall |
+| [bug-publisher-returns-to-stalling-relay](bug-publisher-returns-to-stalling-relay.md) | A publisher returned to a relay that stalled, and everyone lost the video |
+| [bug-removed-state-gives-link](bug-removed-state-gives-link.md) | After a recovery, a subscriber who was listed as removed got a link |
+| [bug-revoked-ticket-gives-link](bug-revoked-ticket-gives-link.md) | A revoked administrator's ticket still gave a link |
+| [bug-starved-encoder-sends-old-audio](bug-starved-encoder-sends-old-audio.md) | A starved page sent audio that was up to a minute old |
+| [bug-starved-pages-lose-all-audio](bug-starved-pages-lose-all-audio.md) | On an overloaded computer, a guest's call dropped and the player was silent |
+| [bug-studio-offers-expired-link](bug-studio-offers-expired-link.md) | An open studio waited for a guest whose link had expired |
 
 ## Ground work for 0.4.0
 
