@@ -34,6 +34,7 @@ All paths of two tasks, of those races and of the recovery run in CI, with rando
 
 **A check of the real programs** ran three instances, with clocks that were right, 40 s ahead and 15 minutes behind, while they, roster nodes and commands were killed and paused.
 Real viewers tried every link. It found no wrong answer or link, and in 20 s with 0.4.0 it found 21 answers with a void link that played, and 34 refusals of active members.
+The [promise check](../tests/promises/README.md) now gives its two instances those wrong clocks. A run with the 19 faults of the instances and the roster had 918 requests and no violation.
 
 **A review of the model**, by a model that had not written it, compared its properties with their first version. Only one had changed: a holder may have the state `Removed` if the issued serial exceeds the register's.
 That is as strict only if everything that lists holders reads both. `sync` did, but `Admin::list_holders` did not, and now does (`sync_removes_a_holder_whose_register_says_removed`).

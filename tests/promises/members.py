@@ -17,13 +17,18 @@ from viewers import run_removal, start_viewer, stop_viewer
 MEMBER_COUNT = 4
 API_ADDRESS = ("127.0.0.1", 7480)
 VIEWING_S = 8
+# How far the wall clock of each instance is ahead.
+CLOCK_OFFSETS_S = [40, -900]
 
 viewer_numbers = itertools.count()
 
 
 def start_members() -> None:
-    for name in MEMBERSHIP_INSTANCES:
-        start_process(name, name, BINARY, "membership", "serve", "--link", "https://watch.invalid/")
+    # The program `faketime` fails after a kill that has left its semaphore, so only its library is used.
+    library_path = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
+    for name, offset_s in zip(MEMBERSHIP_INSTANCES, CLOCK_OFFSETS_S, strict=True):
+        variables = [f"LD_PRELOAD={library_path}", f"FAKETIME={offset_s:+}", "FAKETIME_DONT_FAKE_MONOTONIC=1"]
+        start_process(name, name, "env", *variables, BINARY, "membership", "serve", "--link", "https://watch.invalid/")
         wait_for_log(name, "serving")
     for index in range(MEMBER_COUNT):
         member = Member(f"member-{index}")
