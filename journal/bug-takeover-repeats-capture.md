@@ -39,9 +39,9 @@ Meanwhile it reads the pipe ahead for up to 3 s, so that the backlog does not fo
 | --- | --- | --- | --- | --- |
 | Loopback | 1 to 2 | 0, and once 3 | 0 to 3 | Nothing is dropped |
 | 40 ms | 6 to 9 | 0 | 1 to 3 | The same |
-| 400 ms | 57 to 62 | 0 | 20 to 27 | The same |
+| 400 ms | 57 to 62 | 0 | 12 to 27 | The same |
 
-These are real processes on busy CPUs with 50 frames a second: three takeovers before, and six after, half of them with 2 Mbit/s.
+These are real processes on busy CPUs with 50 frames a second: three takeovers before, and twelve after, half of them with 2 Mbit/s.
 
 **Cost.** The predecessor stops when the roster tells it, about a round trip of the successor before that is live, and nobody sends that time. The video of a running encoder resumes at the next keyframe. Both are as with `udp://` or a standby.
 A relay of 0.4.0 states nothing, so the backlog is then sent as before.
