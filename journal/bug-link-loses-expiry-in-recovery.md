@@ -43,3 +43,10 @@ So the latest readmission sets the limit in any order (`replacement_between_two_
 **Open.** That fails where a `sync` has seen the replacement before the loss, because a list keeps no serial of a void ticket. The attempt let a list keep the expiry only if the removal's record showed no removal that it had missed. But a list restores a replacement as such a record too. The second list then dropped the right
 expiry as well, and the link got 503.
 `list_that_has_missed_a_removal_does_not_extend_a_replaced_link` is expected to fail.
+
+## A replaced ticket's limit
+
+A model that compared 200 random histories with a reference found no link that was too long, and one regression. The raised expiry serial hid the longer limit that the same list kept for a replaced link.
+Such an entry stays under the serial 0 (`listed_limit_of_a_replaced_link_outlasts_a_shorter_ticket_and_a_data_loss`).
+
+**Open.** If no `sync` came between the replacement and the shorter ticket, that issue drops the void ticket from the list, and nothing that survives a loss has its expiry. The test with `unlisted_` is expected to fail.

@@ -11,4 +11,8 @@ An earlier ticket of another administrator still sets the limit, unless a remova
 
 **Limit.** A link that the service has already returned is signed by the service, and ends only with its expiry, a replacement or a removal.
 
+**Open.** The service remembers the tickets of one replacement. If those are all from the revoked administrator, it does not find another's from before an earlier replacement, and refuses the link until the reissue
+that follows a revocation. Remembering the longer limit instead [failed in the mirror case](bug-link-loses-expiry-in-recovery.md#a-shorter-ticket-shortened-the-link), and remembering all would let a member's entries grow.
+`limit_outlasts_two_replacements_and_the_revocation_of_a_renewal_between_them` is expected to fail.
+
 **Test.** `ticket_of_a_revoked_administrator_gives_no_link`.

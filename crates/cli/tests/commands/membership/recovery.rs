@@ -374,6 +374,34 @@ fn shorter_reissue_does_not_shorten_a_link() {
 }
 
 #[test]
+fn listed_limit_of_a_replaced_link_outlasts_a_shorter_ticket_and_a_data_loss() {
+    assert_replaced_limit_outlasts_loss(true);
+}
+
+/// An open bug: journal/bug-link-loses-expiry-in-recovery.md.
+#[test]
+#[should_panic(expected = "the replaced ticket's limit is lost")]
+fn unlisted_limit_of_a_replaced_link_outlasts_a_shorter_ticket_and_a_data_loss() {
+    assert_replaced_limit_outlasts_loss(false);
+}
+
+fn assert_replaced_limit_outlasts_loss(has_synchronized: bool) {
+    let mut cluster = start_cluster(1);
+    let service = Instance::start(&cluster, "");
+    issue_ticket(&cluster, "add", "ada");
+    service.replace_link("ada", 100).unwrap();
+    if has_synchronized {
+        cluster.run_command(&prepare_sync(&cluster, "ada", ""));
+    }
+    issue_ticket(&cluster, "add --reissue --valid-for 1h", "ada-2");
+    let expiry = service.get_link_expiry("ada").unwrap();
+    lose_database(&mut cluster, None);
+    record_local_list(&cluster, "ada");
+    service.replace_link("ada", 100).unwrap();
+    assert_eq!(service.get_link_expiry("ada").unwrap(), expiry, "the replaced ticket's limit is lost");
+}
+
+#[test]
 fn replacement_between_two_lists_takes_the_limit_of_the_readmission() {
     let mut cluster = start_cluster(1);
     let service = Instance::start(&cluster, "");

@@ -107,6 +107,23 @@ fn ticket_of_a_revoked_administrator_gives_no_link() {
     assert!(service.get_link("cy").is_ok());
 }
 
+/// An open bug: journal/bug-revoked-ticket-gives-link.md.
+#[test]
+#[should_panic(expected = "the first ticket's limit is lost")]
+fn limit_outlasts_two_replacements_and_the_revocation_of_a_renewal_between_them() {
+    let cluster = start_cluster(1);
+    let service = Instance::start(&cluster, "");
+    cluster.run_command("credential create administrator --name second");
+    issue_ticket(&cluster, "add", "ada");
+    service.replace_link("ada", 100).unwrap();
+    ["ada-2", "ben"].iter().for_each(|name| issue_ticket(&cluster, "add --reissue --credential second.key", name));
+    service.replace_link("ada", 200).unwrap();
+    cluster.run_command("credential revoke second");
+    cluster.run_command("manifest push");
+    wait_until(|| service.get_link("ben").is_err(), || "the revocation has no effect".into());
+    assert!(service.get_link("ada").is_ok(), "the first ticket's limit is lost");
+}
+
 #[test]
 fn ticket_from_before_a_removal_without_a_time_sets_no_limit() {
     let cluster = start_cluster(1);

@@ -169,14 +169,21 @@ pub(super) async fn record_link_expiries(
     let (mut groups, mut expiry_serials) = (ExpiryGroups::new(), Vec::new());
     for (entry, record) in list_holders(list, names, comparison) {
         let listed = list.get_register(&record.id);
-        let fallback_serial = if listed.revoked_serial > Serial(0) { listed.get_next_serial() } else { Serial(0) };
+        // A later expiry without a serial goes under the serial 0, and a shorter ticket must not hide it there.
+        let has_migrated_expiry = get_migrated_expiry(entry).is_some();
+        let fallback_serial = if listed.revoked_serial > Serial(0) && !has_migrated_expiry {
+            listed.get_next_serial()
+        } else {
+            Serial(0)
+        };
         let is_replaced = comparison.replaced_ids.contains(&record.id);
         let revoked_serial = record.register.revoked_serial;
         for ticket in &entry.tickets {
             let is_valid = ticket.serial > revoked_serial;
             let needs_fallback = if is_valid { ticket.serial < comparison.gap_serial } else { is_replaced };
             // A list or publisher restores a readmission without its expiry.
-            let current_serial = (is_valid && revoked_serial > Serial(0)).then(|| record.register.get_next_serial());
+            let current_serial = (is_valid && revoked_serial > Serial(0) && !(needs_fallback && has_migrated_expiry))
+                .then(|| record.register.get_next_serial());
             if needs_fallback && fallback_serial > Serial(0) {
                 expiry_serials.push((ExpirySerial.get_key(record.id), ExpirySerial.create_entry(fallback_serial.0).1));
             }
