@@ -2,7 +2,7 @@
 
 **Found by** a model that tested the pages on loaded CPUs. A studio's guest dropped off air after about 1,000 s in one run and 2,000 s in another, and once a player played no audio at all.
 
-**Wrong guesses.** No limit expires at those times: the same call lasted over 3,000 s on two cores of a busy host. Nor is a single stall the cause. It survived all 24 pauses of 2.5, 6 and 10 s, of either
+**Wrong guesses.** No limit expires at those times: the same call lasted 3,300 s on two cores of a busy host. Nor is a single stall the cause. It survived all 24 pauses of 2.5, 6 and 10 s, of either
 browser's renderers, network process or whole, of the relay, and of everything.
 
 **How it showed again.** A studio, its guest, a player and the servers shared one core with 16 or more busy processes. In four runs the guest said "reconnecting" for 17 s and dialed again,
@@ -27,9 +27,12 @@ Each run had 45 s with each of 8, 12, 16 and 20 busy processes, and 32 to 36 sam
 | The long queue | 61%, 56% | 4%, 10% | 0, 0 | 23, 17 |
 | Both changes | 84%, 92%, 81% | 60%, 35%, 25% | 0, 0, 0 | 3, 11, 16 |
 
-No call dropped in these eight runs, so they do not show which change prevents that. A computer that gives the pages too little time for 15 s will still lose its call, which then rings again.
+Another model then found that a decoder with less than the stream's rate stayed over 2 s behind, and so played nothing in two runs of three, with ten busy processes on the player's core.
+Such a decoder is now replaced, which drops its queue. In three runs of that script the player then played 83%, 70% and 68% of the packets.
+
+No call dropped in the table's eight runs, so they do not show which change prevents that. A computer that gives the pages too little time for 15 s will still lose its call, which then rings again.
 
 **Cost.** None was found at 15% loss, in three alternating runs of 20 s with `measure-call.js --video` and `measure-studio.js`. A call's video had 883, 909 and 765 kbit/s before, and 1,486, 1,023 and 932 afterwards.
 A studio's had 643, 1,182 and 1,188 before, and 1,186 to 1,190 afterwards. After a slow decoder has recovered, the player keeps its longer delay for up to 20 s.
 
-**Tests.** The uplink's queue limits in `striping.test.js`, and "audio waits for a decoder…" and "a packet that the decoder holds…" in `playback.test.js`.
+**Tests.** The uplink's queue limits in `striping.test.js`, and "audio waits for a decoder…", "a packet that the decoder holds…" and "a decoder with half…" in `playback.test.js`.

@@ -8,8 +8,8 @@ import { AudioOutput } from "./audio-output.js";
 const MAX_QUEUED_COUNT = 4000;
 /** Bounds the contexts of a stream whose sample rate changes with every packet. */
 const MAX_OUTPUT_COUNT = 4;
-/** Playback waits for a decoder that is fewer packets behind than this, about 2 s. */
-const MAX_AWAITED_COUNT = 100;
+/** Playback waits this long for the decoder. A slower one is replaced, and so continues with the newest packet. */
+const MAX_DECODING_MS = 2000;
 
 /** Web Audio mixes only these numbers of channels down. Of any other it plays the first two, and so drops the speech. */
 const MIXED_CHANNEL_COUNTS = [1, 2, 4, 6];
@@ -41,8 +41,8 @@ export class AudioTrack {
   /** The codec that the browser has refused, if it is the stream's. */
   unsupportedCodec = "";
   /**
-   * The presentation times of the packets in the decoder, whose own timestamps ignore gaps.
-   * @type {number[]}
+   * The presentation and arrival times of the packets in the decoder, whose own timestamps ignore gaps.
+   * @type {{ time: number, arrival: number }[]}
    */
   #decodingTimes = [];
   /**
@@ -104,8 +104,11 @@ export class AudioTrack {
     if (this.#decoder?.state === "closed") {
       return;
     }
+    if (this.#isDecoderBehind()) {
+      this.#closeDecoder();
+    }
     this.#decoder ??= this.#createDecoder(config);
-    this.#decodingTimes.push(timestamp / 1000);
+    this.#decodingTimes.push({ time: timestamp / 1000, arrival: performance.now() });
     this.#decoder.decode(new EncodedAudioChunk({ type: "key", timestamp, data }));
   }
 
@@ -149,6 +152,10 @@ export class AudioTrack {
     return decoder;
   }
 
+  #isDecoderBehind() {
+    return performance.now() > (this.#decodingTimes[0]?.arrival ?? Infinity) + MAX_DECODING_MS;
+  }
+
   #closeDecoder() {
     if (this.#decoder?.state === "configured") {
       this.#decoder.close();
@@ -164,9 +171,10 @@ export class AudioTrack {
       this.#outputs.push(new AudioOutput(sampleRate, this.#gain, this.#statistics));
       this.#outputs.splice(0, this.#outputs.length - MAX_OUTPUT_COUNT).forEach(({ context }) => context.close());
     }
-    const time = this.#decodingTimes.shift() ?? data.timestamp / 1000;
+    const isBehind = this.#isDecoderBehind();
+    const time = this.#decodingTimes.shift()?.time ?? data.timestamp / 1000;
     this.#outputs.at(-1)?.queue.push({ time, buffer });
-    if (this.#decodingTimes.length < MAX_AWAITED_COUNT) {
+    if (!isBehind) {
       this.#handleDecoded(time);
     }
     data.close();

@@ -240,12 +240,23 @@ test("audio waits for a decoder that is up to 2 s late, and returns to its delay
 
 test("a packet that the decoder holds through a gap does not raise the delay", () => {
   const simulation = new Simulation();
-  for (let now = 0; now < 10_000; now += PACKET_DURATION_MS) {
+  for (let now = 0; now < 7000; now += PACKET_DURATION_MS) {
     simulation.advanceUntil(now);
-    simulation.audioDecodingMs = now >= 5000 && now < 8000 ? Infinity : 0;
-    if (now <= 5000 || now >= 8000) {
+    simulation.audioDecodingMs = now >= 5000 && now < 6500 ? Infinity : 0;
+    if (now <= 5000 || now >= 6500) {
       simulation.playback.addFrame(createPacket(now));
     }
   }
   assert.ok(simulation.now - simulation.playback.position < 500);
+});
+
+test("a decoder with half of the stream's rate keeps playing its share", () => {
+  const simulation = Object.assign(new Simulation(), { audioOutputIntervalMs: 2 * PACKET_DURATION_MS });
+  for (let now = 0; now < 60_000; now += PACKET_DURATION_MS) {
+    simulation.advanceUntil(now);
+    simulation.playback.addFrame(createPacket(now));
+  }
+  const playedCount = simulation.listAudioStarts().filter((timeMs) => timeMs >= 40_000).length;
+  assert.ok(playedCount > 400, `${playedCount} of 1000 packets played`);
+  assert.ok(simulation.now - simulation.playback.position < 2500);
 });

@@ -125,6 +125,9 @@ export class Simulation {
   now = 0;
   /** How long the audio decoder holds each packet. */
   audioDecodingMs = 0;
+  /** The least time between two of its outputs. */
+  audioOutputIntervalMs = 0;
+  #nextOutputMs = 0;
   /** @type {{ drawMs: number, presentationMs: number }[]} */
   pictures = [];
 
@@ -148,8 +151,9 @@ export class Simulation {
 
   /** Lets the audio decoder output its packets. */
   runTasks() {
-    while ((pendingTasks[0]?.createMs ?? Infinity) + this.audioDecodingMs <= this.now) {
-      pendingTasks.shift()?.run();
+    while (Math.max((pendingTasks[0]?.createMs ?? Infinity) + this.audioDecodingMs, this.#nextOutputMs) <= this.now) {
+      const isDiscarded = pendingTasks.shift()?.run();
+      this.#nextOutputMs = this.now + (isDiscarded ? 0 : this.audioOutputIntervalMs);
     }
   }
 
