@@ -50,3 +50,6 @@ A model that compared 200 random histories with a reference found no link that w
 Such an entry stays under the serial 0 (`listed_limit_of_a_replaced_link_outlasts_a_shorter_ticket_and_a_data_loss`).
 
 **Open.** If no `sync` came between the replacement and the shorter ticket, that issue drops the void ticket from the list, and nothing that survives a loss has its expiry. The test with `unlisted_` is expected to fail.
+
+The limit is also lost if only another directory's list has seen the replacement, and is recorded first. It restores the revocation, which the issuing list cannot tell from a removal and a readmission, where its ticket
+must set no limit. The link then gets 503 until a reissue or an activation (`limit_outlasts_a_replacement_that_only_another_list_has_seen`, expected to fail).

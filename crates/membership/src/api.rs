@@ -147,7 +147,8 @@ impl Service {
             }
             Outcome::ExpiryLost => {
                 let message = "the roster has lost the expiry of the member's ticket; repeat the request after the \
-                               member's activation, or after `subscriber sync` in the directory that issued the ticket";
+                               member's activation, after `subscriber sync` in the directory that issued the ticket, or \
+                               else after `subscriber add --reissue`";
                 return Err(ApiError::new(ErrorCode::Unconfirmed, message));
             }
             Outcome::Lapsed => {

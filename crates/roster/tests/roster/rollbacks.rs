@@ -201,6 +201,34 @@ fn one_disk_from_before_a_reverted_change_is_no_data_loss() {
     assert_eq!([0, 1, 2].map(|slot| cluster.get_state(slot)), [NodeState::Serving; 3]);
 }
 
+/// An open bug: journal/bug-returning-roster-nodes.md.
+#[test]
+#[should_panic(expected = "the roster does not serve")]
+fn nodes_that_return_with_their_old_manifest_cause_no_data_loss() {
+    for seed in 0..10 {
+        let mut cluster = Cluster::new(5, get_lossy_link(), seed);
+        cluster.start_all_nodes();
+        cluster.run_for(1_000);
+        (3..5).for_each(|slot| cluster.cut_power(slot));
+        let old_manifest = cluster.organization.manifest.clone();
+        for node_count in [3, 5] {
+            cluster.organization.manifest.roster = old_manifest.roster[..node_count].to_vec();
+            cluster.organization.manifest.roster_generation += 1;
+            cluster.push_manifest();
+            cluster.run_for(3_000);
+        }
+        let new_manifest = std::mem::replace(&mut cluster.organization.manifest, old_manifest);
+        for slot in 3..5 {
+            cluster.start_node(slot);
+            cluster.run_for(700);
+        }
+        cluster.organization.manifest = new_manifest;
+        cluster.run_for(10_000);
+        let states = [0, 1, 2, 3, 4].map(|slot| cluster.get_state(slot));
+        assert_eq!(states, [NodeState::Serving; 5], "the roster does not serve with seed {seed}");
+    }
+}
+
 #[test]
 fn roster_that_shrinks_and_grows_back_has_no_data_loss() {
     for seed in 0..10 {

@@ -401,6 +401,21 @@ fn assert_replaced_limit_outlasts_loss(has_synchronized: bool) {
     assert_eq!(service.get_link_expiry("ada").unwrap(), expiry, "the replaced ticket's limit is lost");
 }
 
+/// An open bug: journal/bug-link-loses-expiry-in-recovery.md.
+#[test]
+#[should_panic(expected = "the replaced ticket's limit is lost")]
+fn limit_outlasts_a_replacement_that_only_another_list_has_seen() {
+    let mut cluster = start_cluster(1);
+    let service = Instance::start(&cluster, "");
+    let other = cluster.copy_files();
+    issue_ticket(&cluster, "add", "ada");
+    service.replace_link("ada", 100).unwrap();
+    other.run_command(&prepare_sync(&other, "ada", ""));
+    lose_database(&mut cluster, None);
+    [&other, &cluster].iter().for_each(|workspace| _ = record_local_list(workspace, "ada"));
+    assert!(service.get_link("ada").is_ok(), "the replaced ticket's limit is lost");
+}
+
 #[test]
 fn replacement_between_two_lists_takes_the_limit_of_the_readmission() {
     let mut cluster = start_cluster(1);
