@@ -247,6 +247,7 @@ impl RosterNode {
     ///
     /// With other roster keys the node stops serving the old membership, and recovers in the new one if it is listed.
     pub fn merge_trust(&mut self, now: Now, trust: &Trust) {
+        let old_generation = self.peers.membership().generation;
         let change = self.peers.merge_trust(now.instant, &mut self.endpoint, trust);
         if change == Change::None {
             return;
@@ -255,7 +256,9 @@ impl RosterNode {
             session.send_manifest_update(&mut self.endpoint, *link, self.peers.trust());
         }
         // A recovery must not count the replies of an instance at a former address.
-        if change == Change::Membership || (change == Change::Address && self.replica.get_serving_boot().is_none()) {
+        // Nor may it keep the positions of an earlier generation of the same nodes.
+        let is_outdated = change == Change::Address || self.peers.membership().generation > old_generation;
+        if change == Change::Membership || (is_outdated && self.replica.get_serving_boot().is_none()) {
             self.close_sessions();
             self.peers.reconnect(&mut self.endpoint);
             self.restart_replica();

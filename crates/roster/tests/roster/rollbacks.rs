@@ -201,9 +201,7 @@ fn one_disk_from_before_a_reverted_change_is_no_data_loss() {
     assert_eq!([0, 1, 2].map(|slot| cluster.get_state(slot)), [NodeState::Serving; 3]);
 }
 
-/// An open bug: journal/bug-returning-roster-nodes.md.
 #[test]
-#[should_panic(expected = "the roster does not serve")]
 fn nodes_that_return_with_their_old_manifest_cause_no_data_loss() {
     for seed in 0..10 {
         let mut cluster = Cluster::new(5, get_lossy_link(), seed);
