@@ -9,5 +9,6 @@
 | The same, if its writer had just closed the pipe | The cue stays open for 0.25 s, in case another writer continues it | The end of the input waits for that, for at most 1 s | `cue_whose_writer_ends_with_the_input_arrives` |
 
 The first version made a standby drop its ended cues. A model that tested it lost the short cues between the predecessor's death and the takeover, so that was undone. A viewer also remembered 32 cues where a standby holds 64
-(`successor_repeats_none_of_a_full_queue_of_captions`).
+(`successor_repeats_none_of_a_full_queue_of_captions`). Another model lost a new cue without a start time, because it had the text of one that the standby no longer held. For such cues the 1.5 s are now
+the standby's 1 s (`successor_may_send_a_new_undated_cue_with_the_text_of_an_ended_one`), so one that ends just then can be printed twice.
 The standby must go on sending those cues, for joiners and because its predecessor may have died before them. The player still takes the repeats, since it clears its captions at each new incarnation.

@@ -31,7 +31,9 @@ impl SeenCaption {
         // A standby holds an ended caption for `REPEAT_INTERVAL`. After an end, a new broadcast is more likely.
         let hold_duration = if Some(self.incarnation) > ended_incarnation { REPEAT_INTERVAL } else { Duration::ZERO };
         let starts = self.caption.start_time_us.zip(other.start_time_us);
-        now < self.end + hold_duration + MAX_INPUT_LAG
+        // Without start times, a later cue with the same text is told apart only if the standby sends both.
+        let margin = if starts.is_some() { hold_duration + MAX_INPUT_LAG } else { hold_duration.max(MAX_INPUT_LAG) };
+        now < self.end + margin
             && self.caption.text == other.text
             && starts.is_none_or(|(first, second)| Duration::from_micros(first.abs_diff(second)) < MAX_INPUT_LAG)
     }

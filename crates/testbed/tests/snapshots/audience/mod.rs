@@ -199,6 +199,21 @@ fn successor_repeats_no_caption_that_is_still_shown() {
     assert_eq!(texts, ["Ended", "Shown", "Yes", "Ended", "Shown", "Yes"]);
 }
 
+/// The first cue has ended over 1 s ago, so a standby would no longer send it.
+#[test]
+fn successor_may_send_a_new_undated_cue_with_the_text_of_an_ended_one() {
+    let mut network = Network::start_with_questions(0, 1);
+    network.tracks.clear();
+    network.run_for(2);
+    let caption = Caption::new("Yes", Duration::from_secs(2));
+    network.publisher.send_caption(network.now, caption.clone()).unwrap();
+    network.run_for_ms(3100);
+    network.restart_publisher(network.deployment.issue_publisher(0));
+    network.publisher.send_caption(network.now, caption.clone()).unwrap();
+    network.run_for(3);
+    assert_eq!(list_captions(&network.viewers[0]), [caption.clone(), caption]);
+}
+
 #[test]
 fn successor_repeats_none_of_a_full_queue_of_captions() {
     let mut network = Network::start_with_questions(0, 1);
