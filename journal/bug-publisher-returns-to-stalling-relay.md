@@ -10,7 +10,8 @@ With the standby's own copy, that filled an uplink of 5 Mbit/s, and the publishe
 
 **Fix.** A relay that has replaced a failed one stays the ingest relay while it works and is one of the publisher's two. That replaces both exceptions.
 A model that tested the fix found that a pipe then stayed at a replacement which was too narrow for it, since pipes compare no queues. So media that is late for 3 s ends the rule
-(`blocking_input_returns_from_a_narrow_replacement_to_its_restarted_relay`).
+(`blocking_input_returns_from_a_narrow_replacement_to_its_restarted_relay`). At first that had to be without a break. The next tester sent large keyframes, before which the media is in time, and the delay grew to 17 s.
+It now counts in total, and only while the better link has no queue: a return on a full uplink failed `publisher_behind_a_long_queue_sends_every_frame`.
 
 Simulated on an uplink of 3.5 Mbit/s, as the mean frozen share of 28 s on 24 seeds. For 12 s, the relay stalls for up to 0.7 s and runs for up to 0.2 s.
 

@@ -53,7 +53,8 @@ So the simulated tests decided, which repeat exactly:
 | --- | --- | --- |
 | The window of hellos | None | Kept |
 | Relays' repeats, the publisher's grants to standbys and its readiness | None | Kept |
-| A small audience's readmission; a shortage that outlasts a key | None | Kept |
+| A shortage that outlasts a key | None | Kept |
+| A small audience's shorter timeout for its readmission | None, but a model that tested it saw the restart of a publisher with a round trip of 0.9 s move 1 to 8 of 12 viewers out of their zone, in 7 of 7 runs | Dropped |
 | Two remote relays at a time | The size bound of an expected failure, which is now 8 s instead of 7. On 48 seeds of `dead-zone`, 309 resumptions are late instead of 730, but the slowest takes 7.4 s instead of 6.6 | Kept |
 | The publisher's detection of a narrowed relay | It takes a dip of the own uplink for one. Without the early retries, 27 of 300 such dips miss P5 instead of 3 | Dropped |
 | A search that restarts when a stalled relay falls silent | One viewer of 220 is late after a twofold overload of the network | Dropped |

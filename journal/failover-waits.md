@@ -1,6 +1,6 @@
 # The waits of overlapping faults
 
-**Only five rows of the table below are in the product:** the first two, and those of the readmission, the forged bundles and the publisher without a relay. The rest, with the changes for `degraded-relay`, is in [a patch](failover-patch.md).
+**Only four rows of the table below are in the product:** the first two, and those of the forged bundles and the publisher without a relay. The rest, with the changes for `degraded-relay`, is in [a patch](failover-patch.md).
 
 The goal was to lower the share of [random schedules](zone-failures.md#the-random-schedules) that miss P5 from 7.3% to 2%, with no wait over 6 s. **It was not reached.**
 The changes below repair about 45 of 140 minimized misses, but the rate on fresh seeds did not move measurably. Any change of timing draws a new sample of misses, so a repaired seed proves little.

@@ -8,11 +8,11 @@ use blindrelay_proto::timeouts::{MAX_RESUME_DURATION, RELAY_WITHHOLDING_TIMEOUT,
 use blindrelay_proto::{Instant, Now, StreamKind};
 use blindrelay_session::message::Message;
 use blindrelay_session::{FailoverReason, Fanout, MessageEndpoint};
-use blindrelay_transport::LinkId;
+use blindrelay_transport::{Endpoint, LinkId};
 
 use super::broadcast::{Broadcast, Obligation};
 use super::join_credit::JoinCredit;
-use super::queue_comparison::QueueComparison;
+use super::queue_comparison::{LONG_QUEUE_DELAY, QueueComparison};
 use super::subscription_requests::is_late;
 use crate::relay_connection::{ConnectionEvent, RelayConnection};
 use crate::relay_subset::RANKED_LINK_COUNT;
@@ -28,8 +28,10 @@ const MIN_CHOICE_INTERVAL: Duration = Duration::from_secs(30);
 #[derive(Default)]
 pub struct Ingest {
     link: Option<LinkId>,
-    /// If the ingest relay has replaced one that failed: when it is left for a better-ranked one, unless its media is in time.
-    retention_end: Option<Instant>,
+    /// If the ingest relay has replaced one that failed: for how much longer its media may be late, in total.
+    lateness_budget: Duration,
+    /// The time of the previous update, if that found the media late beside a better link.
+    last_late_update: Option<Instant>,
     /// What the ingest relay owes, since when, and the longest round trip since then.
     obligation: Option<(Obligation, Instant, Duration)>,
     /// When unacknowledged key updates were last repeated.
@@ -72,7 +74,7 @@ impl Ingest {
         mut broadcast: Option<&mut Broadcast<impl StreamOrigin>>,
     ) {
         let healthy_links = connection.get_healthy_links(now.instant);
-        let Some(link) = self.select_link(now.instant, connection, &healthy_links) else {
+        let Some(link) = self.select_link(connection, &healthy_links) else {
             // The last choice may subscribe after it has begun to drain, and it still serves its viewers.
             if let Some((broadcast, link)) = broadcast.zip(self.link) {
                 self.grant_requests(now, connection, broadcast, link);
@@ -82,7 +84,8 @@ impl Ingest {
         connection.separate_zones(&healthy_links);
         if self.link != Some(link) {
             let has_failed = self.link.is_some_and(|previous_link| !healthy_links.contains(&previous_link));
-            self.retention_end = has_failed.then_some(now.instant + MAX_RESUME_DURATION);
+            self.lateness_budget = if has_failed { MAX_RESUME_DURATION } else { Duration::ZERO };
+            self.last_late_update = None;
             if let Some(previous_link) = self.link {
                 connection.endpoint.send(previous_link, &Message::SetPrimary(false));
                 if let Some(broadcast) = &mut broadcast {
@@ -122,9 +125,7 @@ impl Ingest {
             let is_fed_standby = |other: &LinkId| *other != link && fanout.is_subscribed(*other);
             let extra_copy_count = connection.selector.active_links().filter(is_fed_standby).count();
             let is_media_late = is_late(now.instant, link, fanout, &connection.endpoint);
-            if !is_media_late {
-                self.retention_end = self.retention_end.map(|_| now.instant + MAX_RESUME_DURATION);
-            }
+            self.record_lateness(now.instant, is_media_late, healthy_links[0], &connection.endpoint);
             let lacks_room = !is_complete || fanout.lacks_room_for_copy(link, &connection.endpoint) || is_media_late;
             if connection.probe_supply(now.instant, !lacks_room && !self.has_extra_links) {
                 self.stall_expiry = now.instant + REPORT_LIFETIME;
@@ -187,13 +188,21 @@ impl Ingest {
     ///
     /// A relay that has stalled tends to stall again, and a restarted one is busy with its returning viewers. Its idle link
     /// shows neither, and each change costs the uplink a backlog.
-    fn select_link(&self, now: Instant, connection: &RelayConnection, healthy_links: &[LinkId]) -> Option<LinkId> {
+    fn select_link(&self, connection: &RelayConnection, healthy_links: &[LinkId]) -> Option<LinkId> {
         let is_retained = |link: &LinkId| {
-            self.retention_end.is_some_and(|end| now < end)
-                && healthy_links.contains(link)
-                && connection.selector.is_selected(*link)
+            !self.lateness_budget.is_zero() && healthy_links.contains(link) && connection.selector.is_selected(*link)
         };
         self.link.filter(is_retained).or(healthy_links.first().copied())
+    }
+
+    /// Charges the time since the previous update if the media `is_late` and `best_link` could do better. It cannot if it
+    /// has a queue too, as on a full uplink.
+    fn record_lateness(&mut self, now: Instant, is_late: bool, best_link: LinkId, endpoint: &Endpoint) {
+        let has_better_link = self.link != Some(best_link)
+            && endpoint.get_status(best_link).is_some_and(|status| status.queue_delay < LONG_QUEUE_DELAY);
+        if let Some(time) = std::mem::replace(&mut self.last_late_update, (is_late && has_better_link).then_some(now)) {
+            self.lateness_budget = self.lateness_budget.saturating_sub(now - time);
+        }
     }
 
     /// Processes `event` if it means the same for every kind of stream, and otherwise returns it.

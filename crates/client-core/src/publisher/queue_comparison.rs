@@ -8,7 +8,7 @@ use blindrelay_proto::timeouts::{MAX_RESUME_DURATION, TRIAL_DURATION};
 use blindrelay_transport::{Endpoint, LinkId};
 
 /// A queue delay that no burst of a link with spare rate sustains.
-const LONG_QUEUE_DELAY: Duration = Duration::from_millis(100);
+pub const LONG_QUEUE_DELAY: Duration = Duration::from_millis(100);
 /// The durations of a measurement, each with the least mean queue delay of the ingest link that is significant by then.
 const THRESHOLDS: [(Duration, Duration); 2] =
     [(TRIAL_DURATION, LONG_QUEUE_DELAY), (MAX_RESUME_DURATION, Duration::from_millis(10))];

@@ -12,8 +12,8 @@ use blindrelay_transport::LinkId;
 
 use crate::relay_connection::RelayConnection;
 
-/// At a crowded relay, the timeout for an admission is this many times longer after a publisher's restart or pause, when
-/// the whole audience asks at once. At any other, half of that leaves the time for a second relay.
+/// The timeout for an admission is this many times longer after a publisher's restart or pause, when the whole
+/// audience asks at once.
 const CROWD_FACTOR: u32 = 3;
 /// The timeout doubles after every second relay that brought no admission or key, this many times at most.
 const MAX_TIMEOUT_EXPONENT: u32 = 3;
@@ -47,8 +47,6 @@ pub struct RelayMonitor {
     /// The links that were suspected since the viewer last had its keys.
     suspicion_count: u32,
     is_in_crowd: bool,
-    /// Whether the relay's last report of a lost source said that it has many viewers.
-    is_relay_crowded: bool,
     /// When a relay first reported the loss of its source, if no bundle has arrived since.
     source_lost_since: Option<Instant>,
     /// The link that last brought a new bundle or a key.
@@ -74,7 +72,6 @@ impl RelayMonitor {
             last_clearance: now,
             suspicion_count: 0,
             is_in_crowd: false,
-            is_relay_crowded: false,
             source_lost_since: None,
             last_supplier: None,
             oldest_deferred: None,
@@ -135,7 +132,6 @@ impl RelayMonitor {
         connection: &mut RelayConnection,
     ) {
         self.source_lost_since.get_or_insert(now);
-        self.is_relay_crowded = is_crowded;
         connection.selector.handle_source_fault(now, link, is_crowded);
     }
 
@@ -293,8 +289,7 @@ impl RelayMonitor {
             let rtt = connection.endpoint.get_status(*link).map_or(Duration::ZERO, |status| status.rtt);
             let base_timeout = match shortage.reason {
                 FailoverReason::WithheldKeys => VIEWER_KEY_TIMEOUT,
-                _ if self.is_in_crowd && self.is_relay_crowded => VIEWER_WITHHOLDING_TIMEOUT * CROWD_FACTOR,
-                _ if self.is_in_crowd => VIEWER_WITHHOLDING_TIMEOUT * CROWD_FACTOR / 2,
+                _ if self.is_in_crowd => VIEWER_WITHHOLDING_TIMEOUT * CROWD_FACTOR,
                 _ => VIEWER_WITHHOLDING_TIMEOUT,
             };
             let timeout = base_timeout * (1 << (self.suspicion_count / 2).min(MAX_TIMEOUT_EXPONENT)) + rtt;

@@ -29,6 +29,8 @@ struct Case {
     restart_times_ms: &'static [u64],
     /// Whether the first ingest relay drains and restarts 5 s before the fault, which then impairs its replacement.
     impairs_replacement: bool,
+    /// A keyframe's length as a multiple of the mean of its 50 pictures.
+    keyframe_ratio: usize,
 }
 
 const OUTBOUND_CASE: Case = Case {
@@ -40,6 +42,7 @@ const OUTBOUND_CASE: Case = Case {
     fault_duration_ms: 60_000,
     restart_times_ms: &[],
     impairs_replacement: false,
+    keyframe_ratio: 5,
 };
 const INBOUND_CASE: Case = Case { direction: Direction::Inbound, fault_duration_ms: 30_000, ..OUTBOUND_CASE };
 const RENDITION_CASE: Case = Case { bandwidth_kbps: 500.0, video_kbps: &[100, 300, 900], ..INBOUND_CASE };
@@ -55,12 +58,13 @@ struct Outcome {
 }
 
 impl Case {
-    /// Returns the audio frame at `index`, and at each even `index` a picture. A keyframe is five times as long as the mean.
+    /// Returns the audio frame at `index`, and at each even `index` a picture.
     fn build_inputs(&self, index: u64) -> Vec<Vec<OutgoingFrame>> {
         let audio = Frame { track: Track::Audio, is_keyframe: false, payload: vec![0; 80].into() };
         let is_keyframe = index.is_multiple_of(100);
         let picture = (1..).zip(self.video_kbps).map(|(rendition, kbps)| {
-            let payload = vec![0; if is_keyframe { kbps * 25 } else { kbps * 225 / 49 }].into();
+            let ratio = self.keyframe_ratio;
+            let payload = vec![0; if is_keyframe { kbps * 5 * ratio } else { kbps * 5 * (50 - ratio) / 49 }].into();
             let mut frame = OutgoingFrame::from(Frame { track: Track::Video, is_keyframe, payload });
             frame.rendition = rendition;
             frame
@@ -156,9 +160,15 @@ fn narrow_inbound_link_does_not_throttle_a_blocking_input() {
 
 #[test]
 fn blocking_input_returns_from_a_narrow_replacement_to_its_restarted_relay() {
-    let case = Case { bandwidth_kbps: 400.0, mode: InputMode::Blocking, video_kbps: &[800], ..INBOUND_CASE };
-    Case { impairs_replacement: true, ..case }
+    let case = Case { mode: InputMode::Blocking, video_kbps: &[800], impairs_replacement: true, ..INBOUND_CASE };
+    Case { bandwidth_kbps: 400.0, ..case }
         .assert_outcomes(12, "the input is throttled", |outcome| outcome.received_kbps >= 800);
+    // This media is in time before each keyframe.
+    Case { bandwidth_kbps: 700.0, keyframe_ratio: 45, fault_duration_ms: 20_000, ..case }.assert_outcomes(
+        12,
+        "the publisher stays",
+        |outcome| outcome.last_ingest_ms <= 10_000,
+    );
 }
 
 #[test]

@@ -37,8 +37,10 @@ fn publisher_needs_no_probe_after_leaving_a_relay_that_has_narrowed() {
 }
 
 #[test]
+#[should_panic(expected = "P5 is violated")]
 fn small_audience_leaves_a_relay_that_withholds_its_readmission() {
-    assert_sweep_passes(include_str!("outages/withheld-readmission.toml"), &FaultConfig::default());
+    KnownMiss { max_wait_ms: 7000, max_count: 80 }
+        .assert_p5_holds(1..=100, |seed| simulate_seed(include_str!("outages/withheld-readmission.toml"), seed));
 }
 
 #[test]
