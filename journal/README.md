@@ -88,9 +88,9 @@ of its time, and its figures are not updated. The [docs](../README.md#documentat
 | [small-streams](small-streams.md) | Why 1,000 small streams collapsed, and batch verification |
 | [scale](scale.md) | The runs across machines, and each bottleneck |
 | [million-listeners](million-listeners.md) | 200,000 viewers at full rate and a million listeners, and their bottlenecks |
-| [measured-commits](measured-commits.md) | The commit behind each current figure |
+| [measured-commits](measured-commits.md) | The commit behind each figure |
 | [capacity-of-0.2.0](capacity-of-0.2.0.md) | Capacities on Zen 5, and against moq-relay |
-| [release-figures](release-figures.md) | The figures of 0.1.0 that were not measured again |
+| [release-figures](release-figures.md) | The figures of earlier releases |
 | [floods](floods.md) | Which floods viewers survive |
 | [bulk-removals](bulk-removals.md) | Bursts and bulk removals |
 | [failure-detection](failure-detection.md) | Detecting a dead relay |

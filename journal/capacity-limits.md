@@ -1,7 +1,7 @@
 # What limits a relay thread
 
 **Problem.** The targets were 2,800 lossy and 4,000 clean browsers on a thread, 2.5 times the native viewers of 0.3.0 (`418123f`), twice its calls, a join for 350 µs, and six times
-the viewers on eight threads. [Performance](../docs/performance.md#browser-viewers-per-relay-core) has the results. This entry has every run, and what stands in the way.
+the viewers on eight threads. [The record of 0.4.0](release-figures.md#browser-viewers-per-relay-core) has the results. This entry has every run, and what stands in the way.
 
 ## Where the time goes
 
@@ -152,3 +152,37 @@ The first of them, 2,600, passed in both other rounds. Neither these failures no
 
 By the medians, `capacity-browser` gained nothing, against a target of 1.25 times, and `capacity-failover` 1.18 times, against 1.4. The rounds of one version differ by more than that.
 [The steady state](steady-capacity.md) and [the last relay](last-relay.md) say what stands in the way.
+
+## 38e39a0e against 0.4.0
+
+This is what the release's fixes cost in speed. One Zen 3 guest with 32 vCPUs ran four searches of four steps at once, and the versions alternated, 0.4.0 first, in rounds of 259 s. `capacity-failover` had 10 CPUs, the browsers and
+the native viewers 8 each, and the calls 6. The runs at a fixed count shared those rounds. Each version ran its own checker, and the new one is stricter. Failed counts are in parentheses, in the order of the search.
+
+| Load | Version | Round 1 | Round 2 | Round 3 |
+| --- | --- | --- | --- | --- |
+| The vCPUs' wait for the host, s | 0.4.0; new | 7; **154** | 5; 12 | 10; 34 |
+| `capacity-browser` | 0.4.0 | (3,000) 2,500 2,750 (2,850) | (3,000) 2,500 2,750 2,850 | (3,000) 2,500 (2,750) 2,600 |
+| | New | (3,000) 2,500 (2,750) 2,600 | (3,000) 2,500 2,750 2,850 | (3,000) 2,500 2,750 (2,850) |
+| `capacity-lossy` | 0.4.0 | (4,750) 3,950 4,350 4,550 | (4,750) 3,950 4,350 4,550 | 4,750 (5,700) (5,200) (4,950) |
+| | New | (4,750) 3,950 4,350 (4,550) | (4,750) 3,950 4,350 (4,550) | 4,750 (5,700) 5,200 (5,450) |
+| `capacity-calls` | 0.4.0 | (1,100) 900 1,000 1,050 | 1,100 (1,300) 1,200 (1,250) | 1,100 (1,300) (1,200) (1,150) |
+| | New | 1,100 (1,300) (1,200) (1,150) | (1,100) 900 1,000 1,050 | (1,100) 900 1,000 1,050 |
+| `capacity-failover` | 0.4.0 | (2,600) 2,150 (2,350) 2,250 | 2,600 (3,150) (2,850) 2,700 | (2,600) 2,150 (2,350) (2,250) |
+| | New | 2,600 (3,150) (2,850) 2,700 | (2,600) 2,150 2,350 2,450 | 2,600 (3,150) (2,850) 2,700 |
+| Its resumptions with 2,200 viewers: p50 / p99 / longest, ms | 0.4.0 | (1,142 / 2,003 / 2,270) | (1,095 / 1,775 / 1,903) | (1,032 / 1,698 / 1,860) |
+| | New | 374 / 798 / 892 | 456 / 834 / 926 | 325 / 773 / 847 |
+| Those of the video | 0.4.0 | 1,196 / 2,799 / 4,018 | 1,327 / 4,387 / 6,607 | 1,180 / 2,065 / 2,248 |
+| | New | 374 / 1,208 / 1,360 | 456 / 1,460 / 1,592 | 325 / 1,349 / 1,503 |
+| `light-load`: p50 / p99 in ms, cores | 0.4.0 | 6 / 14, 0.17 | 6 / 13, 0.15 | 7 / 15, 0.18 |
+| | New | 7 / 15, 0.18 | 7 / 14, 0.18 | 7 / 15, 0.20 |
+| `low-delay-capacity` | 0.4.0 | 28 / 74, 0.74 | 28 / 76, 0.74 | 28 / 70, 0.74 |
+| | New | 30 / 82, 0.74 | 27 / 69, 0.75 | 32 / 94, 0.74 |
+| `half-load`; p99 of its worst links | 0.4.0 | 99 / 264, 0.60; 327 | 101 / 273, 0.59; 335 | 100 / 274, 0.62; 335 |
+| | New | 99 / 265, 0.66; 326 | 99 / 265, 0.61; 328 | 102 / 276, 0.68; 337 |
+
+By the medians, the failover holds 1.2 times the viewers and resumes in a third of the time. Browsers are unchanged, and native viewers and calls are one step lower, by 4 and 5%, which is within the spread of the rounds.
+At fixed loads below capacity, the relay used more CPU time in all six pairs of `light-load` and `half-load`, by 6 and 10% at the medians. The host withheld more in each of the new version's rounds, so these runs
+cannot attribute that to the code. The third `light-load` missed its bound of 1,250 viewers per core, with 1,227.
+
+The generator was at most 24 ms late at p99 in the runs that passed. In the new version's four failures of `capacity-failover` from 2,850 on, it was 28 to 49 ms late, so the 8 CPUs of the load may have limited those.
+Its 2,600 in round 2 failed by P5 alone, which was not traced.

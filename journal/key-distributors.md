@@ -2,7 +2,7 @@
 
 ## Results
 
-[Performance](../docs/performance.md#key-distributors) has the final runs. Earlier ones, with `bench` on 32 cores (AMD EPYC), which the load generator shares with the servers:
+[The record of 0.4.0](release-figures.md#key-distributors) has the final runs. Earlier ones, with `bench` on 32 cores (AMD EPYC), which the load generator shares with the servers:
 
 | Build | `home-restart`, p99 in ms; bound 1,200 | `home-takeover`, p99 in ms; bound 2,200 | `join-rate` |
 | --- | --- | --- | --- |
@@ -50,7 +50,7 @@ in steady state, 2.5 in the silent second, 5.0 in the next, and 8.2 in that of t
 | The return costs a viewer about 15 sends and 11 received bursts, where 0.4 s of playing cost 6 and 2. Most are repeats on lossy links, which a busy worker omits, but it measures its load too late | A worker raises its send interval when the header arrives, to 25,000 batches a second | 3,000 listeners on one thread of a busy host, p50 / p99 in two runs each: 874 / 1,136 and 692 / 833 ms without, 695 / 781 and 674 / 762 with |
 | A viewer repeated its subscription and cursors at its first key | It does so only for the embedded distributor | One exchange of four; not timed |
 
-With all three, the relays take 2.7 cores in both silent seconds and 5.0 to 5.2 in that of the return. The [final runs](../docs/performance.md#key-distributors) have a p99 of 833 and 764 ms, and 1,698 and 1,546 for the takeover.
+With all three, the relays take 2.7 cores in both silent seconds and 5.0 to 5.2 in that of the return. The [final runs](release-figures.md#key-distributors) have a p99 of 833 and 764 ms, and 1,698 and 1,546 for the takeover.
 **The first run of each failed,** with 1,322 and 2,643 ms. The guest's CPUs waited 27 and 165 s for their host then, against 2 to 10 s otherwise, and in the takeover the same steady load took 5.2 cores instead of 4.2. That is a coincidence
 in time, and nothing else was traced. The runs were not repeated. A return has no slack for such a host: the generator alone needs 14 cores in that second, and lags by 140 to 270 ms even in the runs that pass.
 About 330 of 21,000 viewers still search during a run of `home-restart`.

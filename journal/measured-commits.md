@@ -1,14 +1,23 @@
 # The commits behind the figures
 
-[Performance](../docs/performance.md) gives the figures. 0.1.0 is `c12113e`.
+[Performance](../docs/performance.md) gives the figures. 0.1.0 is `c12113e`, and 0.4.0 is `c768cd10`.
 
 | Figures | Commit |
 | --- | --- |
-| Capacity against 0.4.0 | `018089aa` and `c768cd10` |
+| Capacity of a relay thread, delay against load, and a full network | `38e39a0e` |
+| Other scenarios, and the random schedules | `38e39a0e` |
+| Commands | An earlier build of this release, with the [removal records](removal-records.md#cost) |
+| The busy night; its other scenarios | `018089aa` and `f34a8e9a`; `f5b71e00` |
+
+## Earlier releases
+
+[Their figures](release-figures.md) are from these commits.
+
+| Figures | Commit |
+| --- | --- |
 | Browser viewers in two searches at once, their failover, and veth; against SRS | `522c5ad8`; about `a495407b` |
 | Browser viewers in four searches at once, native viewers, and delay against load | `622bc0f4` with the change of `4266c4a5` |
 | Eight threads; commands | `6f22150e` with that change; `4266c4a5` |
-| The busy night; its other scenarios | `018089aa` and `f34a8e9a`; `f5b71e00` |
 | The random schedules | `66a8716d` |
 | The 40,000-viewer nights of earlier releases, `sim`, `bench` and the three sites | `6be55d9` |
 | `evening`, and `mass-removal` on a large machine | `ec46b1f` |

@@ -1,7 +1,7 @@
 # Calls on narrow and lossy links
 
 Against WebRTC, an audio call won only on wide links with random loss, at three times the rate. It took 104 kbit/s on a clean link and
-300 at 15% loss, and delivered nothing at 96 kbit/s. [performance.md](../docs/performance.md#calls-against-webrtc) has today's comparison.
+300 at 15% loss, and delivered nothing at 96 kbit/s. [The record of 0.4.0](release-figures.md#calls-against-webrtc) has the comparison.
 The figures here are from `crates/client/tests/calls/bad_links.rs`: five simulated calls, with both parties on the bad link.
 
 ## First steps

@@ -41,7 +41,7 @@ A change of timing alone repairs about a sixth, so all of these together explain
 | A large stalled audience asked other zones after 0.3 s or more, sooner than a small one | It waits 0.9 s | Not measured with a crowd |
 
 With the first three and the fifth, 84 of the 1,000 schedules with zones missed instead of 102. An earlier version of the first three gave 75 of the others instead of 83.
-Those schedules had been traced. [Fresh ones](../docs/performance.md#other-scenarios) miss in 7.4%, so the gain there is at most small.
+Those schedules had been traced. [Fresh ones](release-figures.md#other-scenarios-of-040) miss in 7.4%, so the gain there is at most small.
 
 ## Failed attempts
 

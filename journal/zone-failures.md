@@ -97,7 +97,7 @@ The publisher's changes repaired 2 of them.
 
 ## Real processes
 
-Of [the fifth of the night](../docs/performance.md#other-scenarios), two runs show faults that were not known.
+Of [the fifth of the night](release-figures.md#other-scenarios-of-040), two runs show faults that were not known.
 
 - **With half of the threads' time taken, 13,300 viewers collapse the relays** instead of leaving a stable part with audio. It is not traced.
 - **After a zone's outage of 5 s, 7% of all video was still frozen 40 s later.** A viewer without video subscribes at home without video too, so that feed probes first.

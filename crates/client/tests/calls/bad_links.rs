@@ -1,4 +1,4 @@
-//! Audio calls in which both parties have a bad link, with the bounds of the comparison with WebRTC in docs/performance.md.
+//! Audio calls in which both parties have a bad link, with the bounds of the comparison with WebRTC in journal/release-figures.md.
 
 use std::fmt;
 
