@@ -513,6 +513,7 @@ Language models wrote these reviews. None is an outside audit.
 | [bug-starved-encoder-sends-old-audio](bug-starved-encoder-sends-old-audio.md) | A starved page sent audio that was up to a minute old |
 | [bug-starved-pages-lose-all-audio](bug-starved-pages-lose-all-audio.md) | On an overloaded computer, a guest's call dropped and the player was silent |
 | [bug-studio-offers-expired-link](bug-studio-offers-expired-link.md) | An open studio waited for a guest whose link had expired |
+| [bug-returning-roster-nodes](bug-returning-roster-nodes.md) | Nodes that returned to the roster caused a false data loss |
 
 ## Ground work for 0.4.0
 

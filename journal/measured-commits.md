@@ -7,7 +7,7 @@
 | Capacity of a relay thread, delay against load, and a full network | `38e39a0e` |
 | Other scenarios, and the random schedules | `38e39a0e` |
 | Commands | An earlier build of this release, with the [removal records](removal-records.md#cost) |
-| The busy night; its other scenarios | `018089aa` and `f34a8e9a`; `f5b71e00` |
+| The busy night | `2b05047f`. Later commits changed when a publisher leaves a late replacement relay, and restored a viewer's timeout for its readmission |
 
 ## Earlier releases
 
@@ -19,6 +19,7 @@
 | Browser viewers in four searches at once, native viewers, and delay against load | `622bc0f4` with the change of `4266c4a5` |
 | Eight threads; commands | `6f22150e` with that change; `4266c4a5` |
 | The random schedules | `66a8716d` |
+| The other nights of 0.4.0 | `f5b71e00` |
 | The 40,000-viewer nights of earlier releases, `sim`, `bench` and the three sites | `6be55d9` |
 | `evening`, and `mass-removal` on a large machine | `ec46b1f` |
 | 200,000 viewers | About `112b137` |

@@ -255,6 +255,20 @@ On five CPUs of a busy large machine, over loopback and with one roster node:
 
 `INPUT=udp scripts/measure-client-cpu.sh target/release/blindrelay 1200 20000` measures the last two.
 
+### The other nights of 0.4.0
+
+The layout is that of [the busy night](../docs/performance.md#the-busy-night).
+
+`browser-night-surge` had 7,729 waits of over 3 s, and `five-nights-faults`, with 200,000 viewers in 80 zones, had 36,136. Their generators lagged by up to 6 and 11 s ([details](where-the-time-goes.md#the-release)).
+
+`busy-night-faults` has native viewers and no distributors. In two runs in the same layout, with a lag of 7 to 10 ms at p99 and links of at least 414 Mbit/s, P1 to P4 held, 99.995% of the steady frames arrived, and every failover took under 1.6 s.
+**Both violated P5:** after the publisher's restart, 8,810 and 6,057 viewers needed over 3 s, and the last 3.7 and 4.7 s. Three joins did too. Both also missed the bounds on false failovers (2,200 against 400) and on the p99 of resumptions (0.9 to 1.1 s against 0.8).
+
+`browser-night-fifth` ran in four network namespaces of a large machine with Zen 3 CPUs, each with 7 CPUs and 500 Mbit/s. P1 to P4 held. **All three seeds violated P5,** with 42, 29,091 and 1,174 waits over 3 s, and missed 4, 10 and 4 other bounds.
+The generator lagged by 109, 147 and 69 ms at p99, so that machine limits the timings.
+
+A [million listeners](million-listeners.md#with-key-distributors) played with an earlier build, but needed up to about 10 s after a publisher's restart. Other layouts were measured only [for earlier releases](release-figures.md).
+
 ## The busy night of 0.3.0
 
 Some of these figures are from 0.2.0.

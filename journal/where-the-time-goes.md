@@ -226,3 +226,41 @@ Shorter timers must not make more of them miss P5. These seeds were not used in 
 | 300 from 3000009200000, with standbys | 110; 97 | 11; 11 | 0; [2](bug-takeover-repeats-capture.md) |
 
 So the rate has not risen. Its fall, from 8.3 to 7.3% of the first 2,000, is within the noise.
+
+## After the bug fixes
+
+**The question** is whether the final code keeps P5 at full size, also in the surge, and what the fixes cost against 0.4.0. The build is `2b05047f`, and the seeds are the next unused ones that leave each zone a relay.
+The runs followed each other in this order, on 34 of 42 Zen 4 machines, which a probe selected. P1 to P4 held in all.
+
+| Build; seed | Join | Failover | Its video, p99 | Ingest relay | Restart | 4,000 removals | Steal time, most; lag, max | False failovers | Waits over 3 s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| New; 9421 | 476 | 560 | 1,864 | 371 | 351 | 105 | 6%; 1,049 | 346 | 30 |
+| 0.4.0 | 534 | 1,020 | 4,511 | 611 | 622 | 483 | 9%; 527 | 675 | 242 |
+| New; 9425 | 476 | 535 | 1,720 | 591 | 354 | 118 | 14%; 458 | 257 | **0** |
+| 0.4.0 | 534 | 873 | 2,172 | 631 | 590 | 481 | 17%; 675 | 419 | 19 |
+| New; 9426 | 477 | 492 | 1,480 | 454 | 376 | 121 | 9%; 535 | 236 | **0** |
+| 0.4.0 | 534 | 915 | 1,884 | 639 | 596 | 554 | 12%; 690 | 297 | 2 |
+| New, surge; 9431 | 478 | 488 | 1,447 | 331 | 381 | 114 | 10%; 1,241 | 742 | 47 |
+| The same; 9443 | 477 | 540 | 7,029 | 414 | 503 | 119 | 14%; 1,044 | 963 | 989 |
+| The same; 9449 | 486 | 563 | 5,216 | 398 | 416 | 120 | 22%; 1,270 | 1,051 | 1,787 |
+
+These are the first full-size runs that keep P5. The hosts were also the quietest so far, and 0.4.0 came close once, so the fixes are only part of the reason.
+In the first run, the late resumptions were on the machine whose generator lagged by 1,049 ms, at a last relay with 1,029 resuming viewers. I did not keep the traces, so the machines of the other waits are unknown.
+The last two surges failed mostly at the first kill, which `browser-night` has too. So that scenario would not pass every seed either.
+
+**The fixes' cost.** The relays used 33.4 to 34.0 cores against 35.0 to 35.8, and the wire ratio was 1.397 to 1.400 against 1.394 to 1.395. The steady video froze for 0.04% against 0.02 to 0.06%, and the longest lockout was 2.40 to 2.45 s against 2.28 to 2.30.
+
+This table is seed 9426. "Other" is the tunnel and the guest's other processes, and the zones' disks took nothing.
+
+| Phase | Limit, s | Half; 90%; last machine, s | Single ones: p50; p99, ms | The fastest 90% waited for, mean ms | CPU, %: relays' user; kernel; generator's user; kernel; other; steal; idle | The last machines |
+| --- | --- | --- | --- | --- | --- | --- |
+| Ramp, joins | 40.24 | 40.70; 40.90; 41.06 | 477; 1,022 | Admission 225, QUIC 129, link 69, header 17, media 10 | 7; 4; 23; 6; 6; 4; 73 | Loss: a QUIC handshake |
+| Ten relays die | 0.36 | 0.86; 1.43; 1.72 | 492; 1,175 | The first frame 307, detection 107, link 56 | 7; 5; 32; 15; 12; 2; 48 | More work: a thread at 0.9 cores |
+| Their video | 0.36 | 1.31; 2.23; 2.29 | 492; 1,480 | The same, and a keyframe 4 (816 in the slowest 1%) | 7; 4; 32; 13; 11; 2; 53 | The same |
+| 4,000 removals at once | 0.04 | 0.16; 0.18; 0.19 | 121; 154 | Not split | 8; 6; 40; 6; 7; 2; 60 | No tail |
+| Surge | 4.24 | 4.76; 4.95; 5.23 | 481; 1,030 | Admission 233, QUIC 129, link 70, header 17, media 6 | 9; 6; 39; 6; 7; 3; 57 | Loss: a QUIC handshake |
+| The ingest relay dies | 0.17 | 0.75; 0.87; 1.05 | 454; 787 | The stream 464 | 8; 6; 35; 11; 8; 2; 51 | A zone with one relay left; 29% steal time |
+| The publisher restarts | 0.19 | 0.54; 0.65; 0.86 | 376; 716 | Its header 267, admission 89, media 21 | 8; 6; 33; 10; 6; 2; 56 | Loss on the worst links |
+
+**What stands in the way** is still the last relay's thread, which withholds video when it is full. [Sending a resuming viewer's keyframe anyway](bug-busy-relay-drops-keyframes.md) cut 22 late resumptions to 1 in the simulator.
+It was dropped with the other changes to feeds, and has not been tried alone.
