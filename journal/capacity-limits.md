@@ -186,3 +186,18 @@ cannot attribute that to the code. The third `light-load` missed its bound of 1,
 
 The generator was at most 24 ms late at p99 in the runs that passed. In the new version's four failures of `capacity-failover` from 2,850 on, it was 28 to 49 ms late, so the 8 CPUs of the load may have limited those.
 Its 2,600 in round 2 failed by P5 alone, which was not traced.
+
+Clean links were searched at `ab392414`, on another Zen 3 guest whose vCPUs waited 14 s in 174 s. All four searches ran at once, on 8 CPUs each, and without 0.4.0.
+Each of three searches of `capacity-browser-clean` gave (3,850) 3,200 3,500 3,650, and one of `capacity` gave (5,750) 4,800 5,250 5,500. Every failure missed the bound on the delay's p99.9, and three also P5.
+
+### Simulated at both commits
+
+The random schedules and `narrow-failover` ran at both commits, on the seeds that [Performance](../docs/performance.md#other-scenarios) gives. P1 to P4 held in all, and `narrow-failover` had the same counts and longest waits.
+
+| 1,500 schedules: misses of P5; without those that only lack pictures behind a rate limit; with a wait of over 6 s | `38e39a0e` | `ab392414` |
+| --- | --- | --- |
+| In one zone | 153; 113; 27 | 150; 111; 26 |
+| With zones and renditions | 159; 124; 26 | 160; 124; 26 |
+
+0.4.0's verdict did not judge pictures behind a rate limit, so its [rates](release-figures.md#other-scenarios-of-040) are not comparable where those occur, as in all 16 misses of `call-links`.
+The call of `degraded-relay` that lacked a picture for 21 s is in seed 91003, and was not traced.

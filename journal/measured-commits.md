@@ -5,7 +5,8 @@
 | Figures | Commit |
 | --- | --- |
 | Capacity of a relay thread, delay against load, and a full network | `38e39a0e` |
-| Other scenarios, and the random schedules | `38e39a0e` |
+| Capacity on clean links, the random schedules, and `narrow-failover` | `ab392414` |
+| The other simulated scenarios | `38e39a0e` |
 | Commands | An earlier build of this release, with the [removal records](removal-records.md#cost) |
 | The busy night | `2b05047f`. Later commits changed when a publisher leaves a late replacement relay, and restored a viewer's timeout for its readmission |
 
