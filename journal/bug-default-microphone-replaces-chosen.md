@@ -33,3 +33,4 @@ These options lost without a trial:
 - Reopening every few seconds would interrupt the speech and restart the echo canceller each time, and still send those seconds.
 
 If the sound server restarts without the chosen microphone, Firefox sends silence, and still lists the device and calls its track live. Only the empty level bar shows that.
+"Firefox reports a chosen microphone that a restarted sound server lacks" in `firefox.test.js` is expected to fail.

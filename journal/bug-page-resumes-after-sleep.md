@@ -23,3 +23,4 @@ The worker measures the gap, because a page's own timers also stop in a hidden t
 **Cost.** Such a step of the clock interrupts the media for a round trip more than before, and ends the broadcast if no gateway answers just then. A step of over 15 s also ends a call, which rings again, because the call must [count it as time](../crates/web/src/clock.rs). A source who waits on the line must call again if the browser has frozen their tab for 30 s.
 
 **Tests.** "a source whose device wakes…" in `call-conversation.test.js`, "a studio is off air after its device has slept…" and "setting the clock back…" in `studio-broadcast.test.js`, and `only_the_answer_to_its_own_probe_ends_a_session_check`.
+"a call continues when the desk's clock is set forward by 40 s" is expected to fail. A step of 60 s on the source's side does not end the call.

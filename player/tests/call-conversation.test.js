@@ -305,3 +305,11 @@ test("a source whose device wakes has hung up, and closed its devices, unlike on
   await source.connectCall(desk, "Ada", "Call again");
   assert.doesNotMatch(await desk.page.innerText("#call-list"), /Missed/);
 });
+
+test("expected failure: a call continues when the desk's clock is set forward by 40 s", async (context) => {
+  const { desk, source } = await openParties(context);
+  await source.connectCall(desk, "Ada");
+  await desk.stepWallClock(40_000);
+  await assert.doesNotReject(desk.waitForText("#call-list", "Cut off"), "the bug no longer shows");
+  await desk.waitForState("ringing", "Ada is calling");
+});

@@ -229,12 +229,12 @@ export class CallPage extends PlayerPage {
     );
   }
 
-  /** Advances the worker's wall clock by a minute. With unanswered sessions, that is a suspension of the device. */
-  async stepWallClock() {
-    await this.page.workers()[0]?.evaluate(() => {
+  /** Advances the worker's wall clock by `stepMs`. With unanswered sessions, that is a suspension of the device. */
+  async stepWallClock(stepMs = 60_000) {
+    await this.page.workers()[0]?.evaluate((stepMs) => {
       const { now } = Date;
-      Date.now = () => now() + 60_000;
-    });
+      Date.now = () => now() + stepMs;
+    }, stepMs);
   }
 
   /** @param {string} name Saves a screenshot under this name if SCREENSHOT_DIRECTORY is set. */

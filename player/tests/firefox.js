@@ -49,18 +49,25 @@ function adaptPage(page) {
  */
 export async function launchFirefox(toneHz) {
   // Without an audio device, Firefox runs no audio graph.
-  const soundServer = await SoundServer.start(["Speaker"]);
+  return launchFirefoxWithSound(await SoundServer.start(["Speaker"]), {
+    "media.navigator.streams.fake": true,
+    "media.navigator.audio.fake_frequency": toneHz,
+  });
+}
+
+/**
+ * Starts a Firefox that uses the devices of `soundServer`, and stops that server when it closes.
+ * @param {SoundServer} soundServer
+ * @param {Record<string, unknown>} preferences
+ */
+export async function launchFirefoxWithSound(soundServer, preferences = {}) {
   const browser = await puppeteer.launch({
     env: soundServer.environment,
     browser: "firefox",
     executablePath: findProgram("firefox-esr", "FIREFOX"),
     acceptInsecureCerts: true,
     timeout: TIMEOUT_MS,
-    extraPrefsFirefox: {
-      "media.navigator.streams.fake": true,
-      "media.navigator.permission.disabled": true,
-      "media.navigator.audio.fake_frequency": toneHz,
-    },
+    extraPrefsFirefox: { "media.navigator.permission.disabled": true, ...preferences },
   });
   const close = () => Promise.all([browser.close(), soundServer.stop()]).then(() => {});
   const adapter = { newPage: async () => adaptPage(await browser.newPage()), close };

@@ -5,10 +5,12 @@ import { X509Certificate } from "node:crypto";
 import { readFile, truncate, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { CallPage, REPORTER, SOURCE, launchChromium, startCallCluster } from "./call-page.js";
 import { Cluster, waitUntil } from "./cluster.js";
-import { launchFirefox } from "./firefox.js";
+import { launchFirefox, launchFirefoxWithSound } from "./firefox.js";
+import { SoundServer } from "./sound-server.js";
 
 /** @import { Relay } from "./cluster.js" */
 
@@ -119,6 +121,41 @@ test("expected failure: Firefox's H.264 encoder returns its first picture within
   }, "/media/video-encoder.js");
   assert.notEqual(outputCounts.at(-1), 0);
   assert.ok(outputCounts.length > 30, "the bug no longer shows");
+});
+
+test("expected failure: Firefox reports a chosen microphone that a restarted sound server lacks", async (context) => {
+  const [cluster, sound] = await Promise.all([startCallCluster(context, 1), SoundServer.start(["Speaker"])]);
+  await sound.connectMicrophone("Laptop");
+  await sound.connectMicrophone("Changer");
+  await sound.runCommand("set-default-source Laptop");
+  const firefox = await launchFirefoxWithSound(sound, { "media.navigator.streams.fake": false });
+  context.after(() => firefox.close());
+  const desk = await CallPage.openDesk(firefox, cluster);
+  await desk.pressButton("Check microphone");
+  await desk.waitForText("#microphone", "Mute");
+  await desk.pressButton("Devices");
+  await waitUntil(
+    () => desk.page.evaluate(() => document.querySelector("#microphone-choice")?.textContent),
+    (text) => String(text).includes("Changer"),
+  );
+  await desk.page.evaluate(() => {
+    const menu = /** @type {HTMLSelectElement} */ (document.querySelector("#microphone-choice"));
+    menu.selectedIndex = [...menu.options].findIndex(({ text }) => text === "Changer");
+    menu.dispatchEvent(new Event("change"));
+  });
+  await waitUntil(
+    () => sound.listActiveDevices("source"),
+    (names) => String(names) === "Changer",
+  );
+  await desk.waitForText("#microphone", "Mute");
+  await sleep(1000);
+
+  await sound.restartServer(["Speaker"]);
+  await sound.connectMicrophone("Laptop");
+  await sleep(5000);
+  assert.deepEqual(await sound.listActiveDevices("source"), []);
+  assert.equal(await desk.page.innerText("#microphone-label"), "Mute", "the bug no longer shows");
+  assert.doesNotMatch(await desk.page.innerText("#notice"), /microphone/, "the bug no longer shows");
 });
 
 for (const [name, field] of /** @type {const} */ ([

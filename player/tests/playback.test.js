@@ -239,15 +239,21 @@ test("audio waits for a decoder that is up to 2 s late, and returns to its delay
 });
 
 test("a packet that the decoder holds through a gap does not raise the delay", () => {
-  const simulation = new Simulation();
-  for (let now = 0; now < 7000; now += PACKET_DURATION_MS) {
-    simulation.advanceUntil(now);
-    simulation.audioDecodingMs = now >= 5000 && now < 6500 ? Infinity : 0;
-    if (now <= 5000 || now >= 6500) {
-      simulation.playback.addFrame(createPacket(now));
+  for (const [gapEndMs, endMs] of /** @type {const} */ ([
+    [6500, 7000],
+    [8000, 10_000],
+  ])) {
+    const simulation = new Simulation();
+    for (let now = 0; now < endMs; now += PACKET_DURATION_MS) {
+      simulation.advanceUntil(now);
+      simulation.audioDecodingMs = now >= 5000 && now < gapEndMs ? Infinity : 0;
+      if (now <= 5000 || now >= gapEndMs) {
+        simulation.playback.addFrame(createPacket(now));
+      }
     }
+    const delayMs = simulation.now - simulation.playback.position;
+    assert.ok(delayMs < 500, `delayMs is ${delayMs} with gapEndMs ${gapEndMs}`);
   }
-  assert.ok(simulation.now - simulation.playback.position < 500);
 });
 
 test("a decoder with half of the stream's rate keeps playing its share", () => {

@@ -9,6 +9,13 @@ import { promisify } from "node:util";
 
 import { Process, TIMEOUT_MS, waitUntil } from "./cluster.js";
 
+/** @param {string} directory Holds the configuration and the socket. */
+function spawnServer(directory) {
+  const variables = [`HOME=${directory}`, `XDG_RUNTIME_DIR=${directory}`, `PULSE_CONFIG=${directory}/daemon.conf`];
+  const module = `module-native-protocol-unix auth-anonymous=1 socket=${join(directory, "socket")}`;
+  return new Process("env", [...variables, "pulseaudio", "-n", "--exit-idle-time=-1", "-L", module], directory);
+}
+
 export class SoundServer {
   /** @type {Map<string, string>} */
   #moduleIds = new Map();
@@ -17,17 +24,10 @@ export class SoundServer {
 
   /** @param {string} directory */
   constructor(directory) {
-    const socketPath = join(directory, "socket");
-    const variables = [`HOME=${directory}`, `XDG_RUNTIME_DIR=${directory}`, `PULSE_CONFIG=${directory}/daemon.conf`];
-    const module = `module-native-protocol-unix auth-anonymous=1 socket=${socketPath}`;
     this.#directory = directory;
-    this.#process = new Process(
-      "env",
-      [...variables, "pulseaudio", "-n", "--exit-idle-time=-1", "-L", module],
-      directory,
-    );
+    this.#process = spawnServer(directory);
     /** The environment of a program that uses this server. */
-    this.environment = { ...process.env, PULSE_SERVER: `unix:${socketPath}` };
+    this.environment = { ...process.env, PULSE_SERVER: `unix:${join(directory, "socket")}` };
   }
 
   /**
@@ -38,13 +38,29 @@ export class SoundServer {
     const directory = await mkdtemp(join(tmpdir(), "blindrelay-sound-"));
     await writeFile(join(directory, "daemon.conf"), `rescue-streams = ${rescuesStreams}\n`);
     const server = new SoundServer(directory);
-    await waitUntil(() => existsSync(join(directory, "socket")), Boolean);
+    await server.#connectSpeakers(speakerNames);
+    return server;
+  }
+
+  /**
+   * Kills the server, and starts one on the same socket whose only devices are `speakerNames`.
+   * @param {string[]} speakerNames
+   */
+  async restartServer(speakerNames) {
+    await this.#process.stopProcess();
+    await rm(join(this.#directory, "socket"));
+    this.#process = spawnServer(this.#directory);
+    await this.#connectSpeakers(speakerNames);
+  }
+
+  /** @param {string[]} speakerNames */
+  async #connectSpeakers(speakerNames) {
+    await waitUntil(() => existsSync(join(this.#directory, "socket")), Boolean);
     for (const name of speakerNames) {
       const properties = `sink_name=${name} norewinds=1 sink_properties=device.description=${name}`;
-      server.#moduleIds.set(name, await server.runCommand(`load-module module-null-sink ${properties}`));
+      this.#moduleIds.set(name, await this.runCommand(`load-module module-null-sink ${properties}`));
     }
-    await server.runCommand(`set-default-sink ${speakerNames[0]}`);
-    return server;
+    await this.runCommand(`set-default-sink ${speakerNames[0]}`);
   }
 
   /** @param {string} args Of `pactl`. */
