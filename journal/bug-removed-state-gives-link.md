@@ -18,3 +18,5 @@ The service decides by that record, and the commands by the register. The model 
 
 **Open.** Until that link, a `sync` copies the raised register into its list. A second loss in that time restores it as a removal, which refuses the member until an activation with the current time or a readmission.
 Not copying it would lose a removal that a command has really made there, since the register looks the same. `readmitted_member_without_a_link_outlasts_two_data_losses` is expected to fail.
+
+A model that checked the final record showed that the event may also precede all lists, and that `add --reissue` refuses such a member as removed until the next link, after one data loss. That is open.

@@ -30,3 +30,10 @@ A second model followed the documents as a newcomer, and found these:
 
 **Does the test fail?** With 0.4.0's script, 22 of its lines failed. Some of those fail only because that script lacks a form of the command, so 27 single defects were planted in the current one, such as a dropped `--reinstall`.
 Each failed the test, and each assertion failed for one of them or for 0.4.0. The assertions for the table above failed before its fixes.
+
+## The last walk through the documents
+
+A model that followed the operator's documents found two more faults of the text. Neither correction has been walked again.
+
+- A change of the roster's size stops every roster node, and then ran a bare `blindrelay-hosts start`. That ends at the first host which SSH cannot reach, so one dead relay left the roster stopped (2 of 2). The step now names the roster nodes, with which its control passed.
+- "Start a new organization" only added the old endpoints, so a URL that the operator had dropped came back. One of its sentences was obsolete.

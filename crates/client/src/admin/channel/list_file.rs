@@ -103,6 +103,16 @@ mod tests {
     use crate::store::{OrganizationKey, SubscriberEntry};
 
     #[test]
+    fn sample_that_began_after_a_data_loss_opens_whole() {
+        let key = OrganizationKey::generate(&mut Entropy::from_seed(1));
+        let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/samples/list-after-data-loss").into();
+        let store = ListFile::new(path, key.public_key(), "news", key.derive_list_key());
+        let StoredList { list, is_authenticated } = store.load_list().unwrap().unwrap();
+        assert!(is_authenticated && list.entries.keys().eq(["a@example.org"]));
+        assert_eq!([Some(list.gap_serial), store.read_first_gap_serial()], [Some(Serial(1_800_000_000)); 2]);
+    }
+
+    #[test]
     fn issue_is_refused_if_its_deliveries_would_exceed_the_size_limit() {
         let directory = tempfile::tempdir().unwrap();
         let key = OrganizationKey::generate(&mut Entropy::from_seed(1));
