@@ -23,3 +23,9 @@ Three relays were killed for 1 s, four times in each of three calls, with Chromi
 That check also saw Firefox's video stop on three shared CPUs, which did not recur on six.
 
 **Test.** `uplink.test.js`.
+
+## Open: Firefox after a relay's pause
+
+A model that checked the final record saw the desk lack a Firefox source's video for 3.3 to 3.6 s when one relay paused for 4 s at 20% loss. That was in 4 of 7 runs, against 0 of 6 with ad1d6890, so it looked like a regression.
+Ten more runs of each, side by side, gave 0 and 2, with up to 3.8 s for ad1d6890. A guess that the tunnel's longer queue causes it was wrong: with the short one, 3 of 10 missed. The cause is not traced, and no test fails reliably for it.
+`FAULT_PATTERN='pause relay-[1-4] ' tests/promises/run BINARY call-pages DIRECTORY` shows it.
