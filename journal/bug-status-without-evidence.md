@@ -29,3 +29,9 @@ The first version gave the line to a list that had only the names from a `sync`,
 A list that was lost with the roster and created again looks the same. No file then knows of its removals, so [the recovery](../docs/operations.md#lost-databases) has the operator repeat them.
 
 **Tests.** `monitor_does_not_report_a_channel_from_after_a_data_loss` and `channel_from_after_a_data_loss_is_reported_only_after_the_next_loss`.
+
+## An administrator's exit code
+
+For a while an administrator's `status` also exited with 3 until the recovery, since another directory may have the lost removals. That broke three reproductions of earlier bugs.
+They follow 0.4.0, whose exit code is 3 only in a directory whose removals are missing, and wait for 0 between `--accept-data-loss` and the `sync`. An operator's script would wait in the same way, and never recover the channel.
+One exit code cannot serve both, so it is 0.4.0's again, with a warning. `status_fails_while_another_directorys_removal_is_lost` is expected to fail.

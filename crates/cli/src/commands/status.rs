@@ -258,10 +258,15 @@ async fn find_rollback(context: &Context, session: &AdminSession) -> Result<Opti
             && may_predate_loss
             && !admin.list_holders(admin.get_channel(&name)).await?.is_complete
         {
-            return Ok(Some(format!(
+            let message = format!(
                 "{name} has not recovered from the roster's data loss, so removed tickets may play; run `subscriber \
                  sync --record-local-list` in every administrator's directory"
-            )));
+            );
+            // Scripts wait for the exit code 0 between accepting a loss and that step, where no listed removal is lost.
+            if list.is_none() {
+                return Ok(Some(message));
+            }
+            context.output.print_warning(format_args!("{message}"));
         }
         if list.is_none() {
             let path = get_list_path(&name);

@@ -233,12 +233,35 @@ fn administrator_without_a_lost_removal_sees_that_the_channel_has_not_recovered(
     issue_ticket(&cluster, "add", "ben");
     lose_database(&mut cluster, None);
     wait_until(|| cluster.roster[0].fetch_path("/health").0 == 200, String::new);
-    cluster.assert_failure("status", 3, "news has not recovered");
+    assert_recovery_warning(&cluster);
 
     record_local_list(&cluster, "ben");
     cluster.run_command("channel create later");
     cluster.run_command("subscriber add ada@example.org --channel later");
-    cluster.run_command("status");
+    assert_no_recovery_warning(&cluster);
+}
+
+fn assert_recovery_warning(workspace: &Workspace) {
+    let (exit_code, status) = workspace.run_to_exit("status");
+    assert_eq!((exit_code, status.get_stderr().contains("news has not recovered")), (0, true));
+}
+
+fn assert_no_recovery_warning(cluster: &Cluster) {
+    let (exit_code, status) = cluster.run_to_exit("status");
+    assert_eq!((exit_code, status.get_stderr().contains("has not recovered")), (0, false));
+}
+
+/// A known issue: the exit code covers only this directory's list.
+#[test]
+#[should_panic(expected = "status succeeds")]
+fn status_fails_while_another_directorys_removal_is_lost() {
+    let mut cluster = Cluster::start(1, 1);
+    issue_ticket(&cluster, "add", "ada");
+    let other = cluster.copy_files();
+    remove_subscriber(&cluster, "ada");
+    lose_database(&mut cluster, None);
+    wait_until(|| cluster.roster[0].fetch_path("/health").0 == 200, String::new);
+    assert!(other.run_to_exit("status").0 != 0, "status succeeds");
 }
 
 #[test]
@@ -263,13 +286,15 @@ fn channel_from_after_a_data_loss_is_reported_only_after_the_next_loss() {
     wait_until(|| cluster.roster[0].fetch_path("/health").0 == 200, String::new);
     ["ada", "ben"].iter().for_each(|name| issue_ticket(&cluster, "add", name));
     remove_subscriber(&cluster, "ada");
-    let commands = ["status", "status --credential monitor.key"];
-    commands.iter().for_each(|command| _ = cluster.run_command(command));
+    assert_no_recovery_warning(&cluster);
+    cluster.run_command("status --credential monitor.key");
 
     lose_database(&mut cluster, None);
     wait_until(|| cluster.roster[0].fetch_path("/health").0 == 200, String::new);
     issue_ticket(&cluster, "add", "cy");
-    commands.iter().for_each(|command| cluster.assert_failure(command, 3, "--record-local-list"));
+    for command in ["status", "status --credential monitor.key"] {
+        cluster.assert_failure(command, 3, "--record-local-list");
+    }
 }
 
 #[test]
@@ -283,7 +308,6 @@ fn list_with_only_names_from_before_a_data_loss_is_reported() {
     lose_database(&mut cluster, None);
     wait_until(|| cluster.roster[0].fetch_path("/health").0 == 200, String::new);
     issue_ticket(&other, "add", "ben");
-    for command in ["status --credential monitor.key", "status"] {
-        assert_eq!(other.run_to_exit(command).0, 3, "{command}");
-    }
+    assert_eq!(other.run_to_exit("status --credential monitor.key").0, 3);
+    assert_recovery_warning(&other);
 }
