@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { CallPage, PASSPHRASE, PHONE, SOURCE, launchChromium, startCallCluster } from "./call-page.js";
 import { waitUntil } from "./cluster.js";
@@ -147,6 +148,8 @@ test("a source talks to one of two desks that have its invite", async (context) 
 test("an unusable link, browser, credential or site is explained", async (context) => {
   const cluster = await startCallCluster(context, 1);
   const expiredLink = (await cluster.runCommand(`invite create old --valid-for 1s --link ${cluster.callUrl}`)).trim();
+  // The page checks the expiry once, and it has whole seconds.
+  await sleep(2000);
   const link = (await cluster.runCommand(`invite create ada --link ${cluster.callUrl}`)).trim();
   const source = await openPage(context, link.slice(0, -20));
   await source.waitForState("damaged-invite", "This link is incomplete or damaged");
