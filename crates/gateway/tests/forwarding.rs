@@ -241,10 +241,19 @@ async fn web_transport_session_keeps_its_thread_when_the_client_address_changes(
         let client = fixture.connect_web_transport_to(inside.local_addr().unwrap()).await.unwrap();
         for index in 1..=20 {
             rebind_request.notify_one();
-            client.send_datagram([index; 900]).unwrap();
-            let (datagram, session_address) = fixture.receive_at_node().await;
-            fixture.node.send_to(&datagram, session_address).await.unwrap();
-            assert_eq!(*client.receive_datagram().await.unwrap(), [index; 900]);
+            // QUIC does not repeat a datagram, so an echo that is lost in the change gets a second attempt.
+            for attempt in 1..=2 {
+                client.send_datagram([index; 900]).unwrap();
+                let (datagram, session_address) = fixture.receive_at_node().await;
+                fixture.node.send_to(&datagram, session_address).await.unwrap();
+                match tokio::time::timeout(Duration::from_secs(3), client.receive_datagram()).await {
+                    Ok(echo) => {
+                        assert_eq!(*echo.unwrap(), [index; 900]);
+                        break;
+                    }
+                    Err(_) => assert!(attempt < 2, "no echo after change {index} of the address"),
+                }
+            }
         }
     };
     tokio::select! {
